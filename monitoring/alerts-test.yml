@@ -178,3 +178,22 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "a could not write entries to its audit log."}
+  - name: a cut-off that has failed, or does not close, raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'lumen_cutoffs{job="lumen", state="closed"}', values: 2x40}
+      - {series: 'lumen_cutoffs{job="lumen", state="failed"}', values: 0x30 1x10}
+      - {series: 'lumen_cutoff_overdue_seconds{job="lumen"}', values: 0+60x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: LumenCutoffFailed, exp_alerts: []}
+      - {eval_time: 20m, alertname: LumenCutoffOverdue, exp_alerts: []}
+      - eval_time: 35m
+        alertname: LumenCutoffFailed
+        exp_alerts:
+          - exp_labels: {job: lumen, severity: critical}
+            exp_annotations: {summary: "A billing cut-off has failed; 'lumen cutoff list' names the cause."}
+      - eval_time: 35m
+        alertname: LumenCutoffOverdue
+        exp_alerts:
+          - exp_labels: {job: lumen, severity: warning}
+            exp_annotations: {summary: "A billing cut-off has been due to close for over 30 minutes."}

@@ -194,3 +194,14 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "Meters keep reusing sequence numbers with different values."
+      - alert: LumenCutoffFailed
+        expr: max by (job) (lumen_cutoffs{state="failed"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A billing cut-off has failed; 'lumen cutoff list' names the cause."
+      - alert: LumenCutoffOverdue
+        expr: max by (job) (lumen_cutoff_overdue_seconds) > 1800
+        labels: {severity: warning}
+        annotations:
+          summary: "A billing cut-off has been due to close for over 30 minutes."

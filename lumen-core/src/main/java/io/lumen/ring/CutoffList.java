@@ -29,6 +29,16 @@ public record CutoffList(
     return cutoffs.stream().filter(it -> it.time() == time).findFirst().orElse(null);
   }
 
+  /** Returns the time of the latest cut-off that is closed, or 0. It runs for each batch. */
+  public long findLatestClosedTime() {
+    for (int index = cutoffs.size() - 1; index >= 0; index--) {
+      if (cutoffs.get(index).storedState() == Cutoff.State.CLOSED) {
+        return cutoffs.get(index).time();
+      }
+    }
+    return 0;
+  }
+
   /** Returns a copy in which {@code cutoff} replaces any other of its time. */
   public CutoffList putCutoff(Cutoff cutoff) {
     Stream<Cutoff> others = cutoffs.stream().filter(it -> it.time() != cutoff.time());

@@ -32,6 +32,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the thread CPU time and allocation of the RESP layer alone, for each pipelined METER.PUT
@@ -165,6 +166,17 @@ public final class RespCostExperiment implements Backend {
 
   @Override
   public CompletableFuture<List<Location>> locate(byte[] key) {
+    throw new UnsupportedOperationException("The experiment only writes");
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> readCutoff(long time, RecordList keys) {
+    throw new UnsupportedOperationException("The experiment only writes");
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scanCutoff(
+      long time, long cursor, PartitionRange partitions, int count, byte @Nullable [] pattern) {
     throw new UnsupportedOperationException("The experiment only writes");
   }
 

@@ -3,6 +3,7 @@ package io.lumen.cutoff;
 import static io.lumen.cutoff.PartitionSets.intersect;
 import static io.lumen.cutoff.PartitionSets.subtract;
 
+import io.lumen.metrics.CutoffUsage;
 import io.lumen.peer.Call;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
@@ -58,6 +59,7 @@ public final class CutoffReplica {
     pageSource = new PageSource(context, voting, cutoffs);
     reader = new ResultReader(context, cutoffs);
     reports = new ReportBuilder(context, cutoffs);
+    context.statistics.cutoffUsage = this::measureUsage;
     environment =
         new Transfer.Environment(
             context,

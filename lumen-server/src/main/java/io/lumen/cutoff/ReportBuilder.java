@@ -1,5 +1,6 @@
 package io.lumen.cutoff;
 
+import io.lumen.metrics.CutoffUsage;
 import io.lumen.peer.NodeContext;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffList;

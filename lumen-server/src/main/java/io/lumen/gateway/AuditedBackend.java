@@ -84,6 +84,18 @@ record AuditedBackend(Backend backend, ConnectionAudit audit) implements Backend
   }
 
   @Override
+  public CompletableFuture<ReadResult> readCutoff(long time, RecordList keys) {
+    audit.countReads(keys.size());
+    return backend.readCutoff(time, keys);
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scanCutoff(
+      long time, long cursor, PartitionRange partitions, int count, byte @Nullable [] pattern) {
+    return auditPage("scan", cursor, backend.scanCutoff(time, cursor, partitions, count, pattern));
+  }
+
+  @Override
   public CompletableFuture<ScanPage> scanSilent(
       long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
     return auditPage("silent", cursor, backend.scanSilent(cursor, partitions, count, filter));

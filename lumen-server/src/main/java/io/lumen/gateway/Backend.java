@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Router} operations that the ports use; tests complete them in any order. */
 public interface Backend {
@@ -46,6 +47,13 @@ public interface Backend {
   CompletableFuture<ReadResult> readEach(RecordList keys);
 
   CompletableFuture<ScanPage> scan(long cursor, PartitionRange partitions, int count);
+
+  /** See {@link io.lumen.routing.CutoffReader#readEach}. */
+  CompletableFuture<ReadResult> readCutoff(long time, RecordList keys);
+
+  /** See {@link io.lumen.routing.CutoffReader#scan}. */
+  CompletableFuture<ScanPage> scanCutoff(
+      long time, long cursor, PartitionRange partitions, int count, byte @Nullable [] pattern);
 
   CompletableFuture<List<Location>> locate(byte[] key);
 
@@ -215,6 +223,17 @@ public interface Backend {
     @Override
     public CompletableFuture<ScanPage> scan(long cursor, PartitionRange partitions, int count) {
       return router.scan(cursor, partitions, count);
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> readCutoff(long time, RecordList keys) {
+      return router.getCutoffs().readEach(time, keys);
+    }
+
+    @Override
+    public CompletableFuture<ScanPage> scanCutoff(
+        long time, long cursor, PartitionRange partitions, int count, byte @Nullable [] pattern) {
+      return router.getCutoffs().scan(time, cursor, partitions, count, pattern, false);
     }
 
     @Override

@@ -51,6 +51,20 @@ final class Query {
         takeInteger("first_partition", 0), takeInteger("last_partition", Partitions.COUNT - 1));
   }
 
+  /**
+   * Returns the Unix seconds of the parameter {@code cutoff}, or -1. A variant of that name is an
+   * error, because ignoring it would put live readings on a bill.
+   */
+  long takeCutoffTime() {
+    for (String name : parameters.keySet()) {
+      if (!name.equals("cutoff") && name.regionMatches(true, 0, "cut", 0, 3)) {
+        throw new IllegalArgumentException(
+            "unknown query parameter %s; send cutoff".formatted(name));
+      }
+    }
+    return takeNumber("cutoff", -1);
+  }
+
   SilenceFilter takeSilenceFilter() {
     long seconds = takeNumber("seconds", -1);
     if (seconds < 0) {

@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.lumen.audit.ConnectionAudit;
 import io.lumen.client.RecordList;
+import io.lumen.gateway.Backend;
 import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.http.Route.Request;
@@ -237,9 +238,17 @@ final class RecordApi {
   }
 
   private CompletableFuture<RecordList> readRecords(Request request, RecordList keys) {
+    long cutoffTime = parseCutoffTime(request);
+    Backend backend = request.account().backend;
     return reserveResult(request, keys.size(), findSetIndex(keys))
-        .thenCompose(_ -> request.account().backend.readEach(keys))
+        .thenCompose(
+            _ -> cutoffTime < 0 ? backend.readEach(keys) : backend.readCutoff(cutoffTime, keys))
         .thenApply(ReadResult::getRecordsOrThrow);
+  }
+
+  /** Returns -1 without one. A read ignores other parameters, unless they misspell this one. */
+  private static long parseCutoffTime(Request request) {
+    return request.head().uri().indexOf('?') < 0 ? -1 : new Query(request.head()).takeCutoffTime();
   }
 
   private int findSetIndex(RecordList records) {
@@ -297,13 +306,20 @@ final class RecordApi {
     long cursor = query.takeNumber("cursor", 0);
     int count = query.takeInteger("count", DEFAULT_SCAN_COUNT);
     PartitionRange partitions = query.takePartitions();
+    long cutoffTime = filter == null ? query.takeCutoffTime() : -1;
+    byte[] pattern = cutoffTime < 0 ? null : query.takeBytes("match");
     query.checkAllTaken();
+    Backend backend = request.account().backend;
     return reserveResult(request, Limits.MAX_REQUEST_RECORDS, Quota.MIXED_SETS)
         .thenCompose(
-            _ ->
-                filter == null
-                    ? request.account().backend.scan(cursor, partitions, count)
-                    : request.account().backend.scanSilent(cursor, partitions, count, filter))
+            _ -> {
+              if (cutoffTime >= 0) {
+                return backend.scanCutoff(cutoffTime, cursor, partitions, count, pattern);
+              }
+              return filter == null
+                  ? backend.scan(cursor, partitions, count)
+                  : backend.scanSilent(cursor, partitions, count, filter);
+            })
         .thenCompose(
             page ->
                 encodeRecords(

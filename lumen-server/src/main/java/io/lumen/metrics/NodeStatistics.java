@@ -60,6 +60,12 @@ public final class NodeStatistics implements RequestMetrics {
   /** The metrics of principals, named tokens and the audit log. */
   public Supplier<List<Metric>> accessMetrics = List::of;
 
+  /** This node's share of each cut-off. */
+  public Supplier<List<CutoffUsage>> cutoffUsage = List::of;
+
+  /** The readings that have reached this home too late for a cut-off. */
+  public long lateCutoffWriteCount;
+
   private final long[] writeCounts = new long[Outcome.values().length];
 
   @Override

@@ -18,6 +18,7 @@ import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
 import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
 import io.lumen.storage.Admission;
 import io.lumen.storage.BatchWrite;
 import io.lumen.storage.WriteResult;
@@ -211,6 +212,9 @@ public final class ReplicaWriter {
     context.seals.removeEndedSeals(batch);
     generationLog.logResets(batch, results);
     context.statistics.replicaWriteCount += batch.getCount();
+    if (batch.hasTrailer() && isClientWrite(write.frame().type())) {
+      countLateWrites(batch, results);
+    }
     ReplicaSet set = context.currentRing.getReplicaSet(batch.getPartition(0));
     context.copyCounts.recordCopies(set, batch.getCount());
     // A duplicate or superseded record waits too: the stored version may not be durable yet.
@@ -226,6 +230,19 @@ public final class ReplicaWriter {
         .acknowledgements()
         .add(context.committer, write.call(), context.store.getPendingCommit(), exceptions);
     context.committer.requestCommit();
+  }
+
+  private void countLateWrites(RecordBatch batch, WriteResult[] results) {
+    Ring ring = context.currentRing.getRing();
+    long closedTime = ring == null ? 0 : ring.getCutoffs().findLatestClosedTime();
+    for (int index = 0; closedTime > 0 && index < batch.getCount(); index++) {
+      long time = WriterTimes.getTime(batch.getBuffer(), batch.getOffset(index));
+      if (time != WriterTimes.NONE
+          && time <= closedTime
+          && results[index] != WriteResult.DUPLICATE) {
+        context.statistics.lateCutoffWriteCount++;
+      }
+    }
   }
 
   /** Such a time, from a client whose clock is wrong, would block cut-offs until it has passed. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 enum Command {
   // Lookup is linear, so the frequent commands come first.
   METER_PUT(Role.WRITE, Layout.RECORDS, 3, 3),
-  METER_GET(Role.READ, Layout.KEYS, 1, 1),
+  METER_GET(Role.READ, Layout.KEYS, 1, 3),
   GET(Role.READ, Layout.KEYS, 1, 1),
   METER_MPUT(Role.WRITE, Layout.RECORDS, 3, Integer.MAX_VALUE),
   METER_PUTAT(Role.WRITE, Layout.TIMED_RECORDS, 4, 4),
@@ -21,7 +21,7 @@ enum Command {
   MGET(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
   EXISTS(Role.READ, Layout.KEYS, 1, Integer.MAX_VALUE),
   METER_LOCATE(Role.READ, Layout.KEYS, 1, 2),
-  METER_SCAN(Role.READ, Layout.OPTIONS, 1, 7),
+  METER_SCAN(Role.READ, Layout.OPTIONS, 1, 11),
   METER_SILENT(Role.READ, Layout.OPTIONS, 2, 10),
   METER_SILENTCOUNT(Role.READ, Layout.OPTIONS, 1, 5),
   METER_CHANGES(Role.READ, Layout.OPTIONS, 1, 8),

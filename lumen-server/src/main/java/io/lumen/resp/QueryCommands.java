@@ -34,6 +34,7 @@ final class QueryCommands {
   static CompletableFuture<Consumer<ReplyWriter>> start(
       Command command, Arguments arguments, Backend backend, int maxResultBytes) {
     return switch (command) {
+      case METER_GET -> CutoffCommands.startRead(arguments, backend);
       case METER_LOCATE -> startLocate(arguments, backend);
       case METER_SILENTCOUNT -> startSilentCount(arguments, backend);
       case METER_CHANGES -> ChangesCommand.start(arguments, backend);
@@ -102,6 +103,7 @@ final class QueryCommands {
     Predicate<byte[]> filter = key -> true;
     byte[] pattern = null;
     boolean isVersionsGiven = false;
+    long cutoffTime = -1;
     for (int index = isSilent ? 2 : 1; index < arguments.getCount(); index++) {
       String option = arguments.getKeyword(index);
       if (option.equals("COUNT")) {
@@ -110,7 +112,9 @@ final class QueryCommands {
         int first = (int) arguments.parseNumber(++index, "first partition", Partitions.COUNT - 1);
         int last = (int) arguments.parseNumber(++index, "last partition", Partitions.COUNT - 1);
         partitions = new PartitionRange(first, last);
-      } else if (option.equals("MATCH") && !hasRecords) {
+      } else if (option.equals(CutoffCommands.OPTION) && hasRecords) {
+        cutoffTime = CutoffCommands.parseTime(arguments, ++index);
+      } else if (option.equals("MATCH")) {
         arguments.checkPresent(++index, "pattern");
         pattern = arguments.copyBytes(index);
       } else if (option.equals("TYPE") && command == Command.SCAN) {
@@ -132,6 +136,18 @@ final class QueryCommands {
       return ScanCursors.readPage(
               cursor, maxResultBytes, from -> backend.scanSilent(from, range, pageCount, silence))
           .thenApply(page -> writer -> writeRecords(page, hasVersions, false, writer));
+    }
+    if (cutoffTime >= 0) {
+      long time = cutoffTime;
+      byte[] glob = pattern;
+      return CutoffCommands.replyToRefusal(
+          ScanCursors.readPage(
+                  cursor,
+                  maxResultBytes,
+                  from -> backend.scanCutoff(time, from, range, pageCount, glob))
+              .thenApply(page -> writer -> writeRecords(page, hasVersions, true, writer)));
+    } else if (hasRecords && pattern != null) {
+      throw new IllegalArgumentException("syntax error: unknown option 'MATCH' without CUTOFF");
     }
     Predicate<byte[]> keyFilter =
         pattern == null ? filter : filter.and(new GlobPattern(pattern)::matches);

@@ -283,6 +283,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       }
       if (result == Result.COMMAND
           && parser.getCommand().isPipelined()
+          && !isCutoffRead()
           && session.isAllowed(parser.getCommand())) {
         try {
           pipeline.parseVersions(parser.getCommand(), parser.getArguments());
@@ -306,11 +307,15 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     return false;
   }
 
-  /** Locates commute, so none waits for the locates before it. */
+  private boolean isCutoffRead() {
+    return CutoffCommands.isCutoffRead(parser.getCommand(), parser.getArguments());
+  }
+
+  /** Locates commute, as do reads of cut-offs, so none waits for those before it. */
   private boolean canOverlapQueries(Result result) {
     return result == Result.COMMAND
         && parser.getCommand() == queryCommand
-        && queryCommand == Command.METER_LOCATE;
+        && (queryCommand == Command.METER_LOCATE || isCutoffRead());
   }
 
   /** Executes the next commands together if they are METER.PUTs; returns their number. */
@@ -344,7 +349,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       return true;
     }
     try {
-      if (command == Command.METER_LOCATE || command == Command.DBSIZE) {
+      if (command == Command.METER_LOCATE || command == Command.DBSIZE || isCutoffRead()) {
         return startQuery(command, 1);
       } else if (command == Command.SCAN || command.isListing()) {
         return startQuery(command, Limits.MAX_REQUEST_RECORDS);

@@ -40,6 +40,7 @@ public final class NodeMetrics {
     collector.addHealth(node);
     collector.addTotals(node.getMembership().getTotals());
     collector.addStorage(node.getStore());
+    collector.metrics.addAll(new CutoffStatus(node).createMetrics());
     return collector.metrics;
   }
 

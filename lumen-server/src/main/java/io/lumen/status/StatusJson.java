@@ -121,6 +121,7 @@ public final class StatusJson {
     }
     json.writeEndArray();
     writeFormerNodes();
+    new CutoffStatus(node).writeField(json);
     writeEvents();
   }
 

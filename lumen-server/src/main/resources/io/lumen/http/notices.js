@@ -1,6 +1,6 @@
-// The notices: every node that needs attention, and the progress of ring changes and catch-ups.
+// The notices: every node that needs attention, and the progress of ring changes, catch-ups and cut-offs.
 
-import { createElement, formatCount, formatDuration, setContent } from './graphics.js';
+import { createElement, formatBytes, formatCount, formatDuration, setContent } from './graphics.js';
 
 const MAX_LISTED_NAMES = 4;
 
@@ -77,11 +77,26 @@ function createCopyNotice(node) {
     : `${formatCount(pendingCount)} partitions remain.`);
 }
 
+function createCutoffNotice(cutoff) {
+  const formatSeconds = (seconds) => new Date(1000 * seconds).toISOString().replace('.000Z', 'Z');
+  const size = `${formatBytes(cutoff.memory_bytes)} on this node`;
+  const details = {
+    scheduled: [`; it closes at ${formatSeconds(cutoff.close_time)}.`],
+    open: [` until ${formatSeconds(cutoff.close_time)}; ${size}.`],
+    closing: [`; ${size}, which is `, ...createProgress(cutoff.result_fraction, 1)],
+    closed: [`, with ${formatCount(cutoff.record_count)} readings; ${size}.`],
+    failed: [`: ${cutoff.failure}.`],
+  };
+  return createNotice(`Cut-off ${formatSeconds(cutoff.time)}`, cutoff.state, ...details[cutoff.state],
+    ...cutoff.abstention ? [` This node abstains, because it ${cutoff.abstention}.`] : []);
+}
+
 export function renderNotices(status, ring, nodesByDiskId) {
   const notices = [
     ...createGroupedNotices(status.nodes.flatMap((node) => listNodeTexts(node).map((text) => ({ name: node.name, text })))),
     ...status.epoch > 0 && status.ring_kind !== 'STABLE' ? [createRingChangeNotice(status, ring, nodesByDiskId)] : [],
-    ...status.nodes.filter((node) => node.pending_partitions > 0).map(createCopyNotice)];
+    ...status.nodes.filter((node) => node.pending_partitions > 0).map(createCopyNotice),
+    ...(status.cutoffs ?? []).map(createCutoffNotice)];
   setContent('notices', notices);
   document.getElementById('notices').hidden = notices.length === 0;
 }

@@ -21,6 +21,8 @@ paths:
     get:
       operationId: getReading
       summary: Read one meter
+      parameters:
+        - {name: cutoff, in: query, schema: {$ref: "#/components/schemas/CutoffTime"}}
       responses:
         "200":
           description: The raw value.
@@ -186,6 +188,8 @@ paths:
       summary: List one page of the meters with no new reading for a duration
       description: Start at cursor 0 and go on until the cursor is 0 again. A page may be empty.
       parameters:
+        - {name: cutoff, in: query, schema: {$ref: "#/components/schemas/CutoffTime"}}
+        - {name: match, in: query, description: A glob for the keys; only with cutoff., schema: {type: string}}
         - {name: seconds, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
         - {name: match, in: query, description: A glob for the keys., schema: {type: string, default: "*"}}
         - {name: cursor, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
@@ -241,6 +245,8 @@ paths:
     post:
       operationId: getReadings
       summary: Read up to 10,000 keys
+      parameters:
+        - {name: cutoff, in: query, schema: {$ref: "#/components/schemas/CutoffTime"}}
       requestBody:
         required: true
         content:
@@ -418,7 +424,7 @@ components:
     Failure:
       description: >-
         400 invalid request; 401 no valid token; 403 role, origin or host refused; 408 request too slow;
-        413 too large; 415 and 501 compressed body;
+        409 the cut-off is not closed; 413 too large; 415 and 501 compressed body;
         429 OVERLOADED and 503 UNAVAILABLE, not applied anywhere; 504 TIMEOUT, which may
         have been applied and is safe to retry.
       content:
@@ -442,6 +448,10 @@ components:
       description: >-
         The Unix milliseconds at which the meter's sequence restarted, at most one day ahead of the
         node's clock. The default is 0, which responses omit.
+    CutoffTime:
+      description: Reads the closed cut-off at these Unix seconds instead of the live records.
+      type: integer
+      format: int64
     ReadingTime:
       type: integer
       format: int64
@@ -518,6 +528,19 @@ components:
             healthy: {type: integer, description: Three homes vote and can store.}
             degraded: {type: integer, description: A quorum of homes that reach each other votes.}
             unavailable: {type: integer, description: No such quorum exists.}
+        cutoffs:
+          type: array
+          items:
+            type: object
+            properties:
+              time: {type: integer, format: int64}
+              state: {type: string, enum: [scheduled, open, closing, closed, failed]}
+              close_time: {type: integer, format: int64}
+              record_count: {type: integer, format: int64, description: The cluster's readings once it is closed.}
+              failure: {type: string, description: The cause or empty.}
+              memory_bytes: {type: integer, format: int64, description: On this node.}
+              result_fraction: {type: number, description: The share of this node's partitions whose result it has.}
+              abstention: {type: string, description: Why this node keeps no readings for it; otherwise empty.}
         full_partitions: {type: integer, description: Degraded partitions that refuse new keys.}
         unavailable_ranges: {$ref: "#/components/schemas/PartitionRanges"}
         full_ranges: {$ref: "#/components/schemas/PartitionRanges"}

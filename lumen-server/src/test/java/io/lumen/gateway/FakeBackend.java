@@ -245,6 +245,17 @@ public final class FakeBackend implements Backend {
 
   /** Every key is silent. */
   @Override
+  public CompletableFuture<ReadResult> readCutoff(long time, RecordList keys) {
+    throw new UnsupportedOperationException("The fake has no cut-offs");
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scanCutoff(
+      long time, long cursor, PartitionRange partitions, int count, byte @Nullable [] pattern) {
+    throw new UnsupportedOperationException("The fake has no cut-offs");
+  }
+
+  @Override
   public CompletableFuture<ScanPage> scanSilent(
       long cursor, PartitionRange partitions, int count, SilenceFilter filter) {
     return scan(cursor, partitions, count);

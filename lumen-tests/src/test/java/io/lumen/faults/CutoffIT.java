@@ -13,14 +13,23 @@ import io.lumen.client.LumenClient;
 import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
+import io.lumen.http.Browser;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Cutoff;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A checker that knows every write finds a cut-off exact, after faults of real processes. */
@@ -83,12 +93,13 @@ class CutoffIT extends ClusterTestBase {
     assertThat(client.put("meter-0", 0, Long.MAX_VALUE, time, toBytes("too late")))
         .isEqualTo(Outcome.SAVED);
     checkCommands(time);
+    checkPorts(time.getEpochSecond());
     restartAllNodes();
     replaceDisk("node-2");
     cluster.killNodes("node-0", "node-1");
     assertExact(cutoff);
     startAndWait();
-    runCommand("cutoff", "drop", time).assertSuccess();
+    followGuide(time);
     runCommand("get", "--cutoff", time, "meter-0").assertFailure("there is no cut-off");
   }
 
@@ -124,6 +135,90 @@ class CutoffIT extends ClusterTestBase {
                 expectedSequences.get("meter-2")));
     Files.write(keyFile, new byte[] {'a', '\n', (byte) 0xE4});
     runCommand("export", "--keys", keyFile).assertFailure("line 2: the key is not valid UTF-8");
+  }
+
+  /** Runs the commands of the manual's guide, with this time. The last one drops the cut-off. */
+  private void followGuide(Instant time) throws IOException {
+    Files.writeString(directory.resolve("meters.txt"), "meter-2\n");
+    Path guide = Path.of(System.getProperty("lumen.checkout"), "docs/operations/billing.md");
+    for (String line : Files.readAllLines(guide)) {
+      if (line.startsWith("lumen ")) {
+        runCommand(
+                Stream.of(
+                        line.replace("2027-01-10T00:00+01:00", time.toString())
+                            .replace("'", "")
+                            .split(" "))
+                    .skip(1)
+                    .map(word -> word.matches(".*\\.(csv|txt)") ? directory.resolve(word) : word)
+                    .toArray())
+            .assertSuccess();
+      }
+    }
+    assertThat(parseSequences(Files.readAllLines(directory.resolve("bills.csv"))))
+        .isEqualTo(expectedSequences);
+    assertThat(parseSequences(Files.readAllLines(directory.resolve("listed.csv"))))
+        .containsOnlyKeys("meter-2");
+  }
+
+  private void checkPorts(long time) throws Exception {
+    String value = "meter-1@" + expectedSequences.get("meter-1");
+    int port = cluster.getNode("node-0").getAddress().port();
+    try (var socket = new Socket("127.0.0.1", port + 1)) {
+      String commands =
+          "METER.GET meter-1 CUTOFF %1$d\nMETER.GET none CUTOFF %1$d\nMETER.GET meter-1\nMETER.GET meter-1 CUTOFF 5\nMETER.GET meter-1 CUTOFF\nMETER.SCAN 0 CUTOFF %1$d MATCH meter-1 PARTITIONS %2$d %2$d\nQUIT\n";
+      socket
+          .getOutputStream()
+          .write(
+              toBytes(commands.formatted(time, LumenClient.computePartition(toBytes("meter-1")))));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence(
+              value, "*-1", "*-1", "-ERR there is no cut-off", "-ERR", "*1\r\n*3", value, "+OK");
+    }
+    try (var http = HttpClient.newHttpClient()) {
+      String base = "http://127.0.0.1:" + (port + 2);
+      assertThat(sendRequest(http, base + "/v1/meters/meter-1?cutoff=" + time, null))
+          .isEqualTo("200 " + value);
+      assertThat(sendRequest(http, base + "/v1/meters/meter-1?cutoff=5", null)).startsWith("409");
+      assertThat(sendRequest(http, base + "/v1/meters/meter-1?cut_off=" + time, null))
+          .startsWith("400");
+      String encodedValue = Base64.getEncoder().encodeToString(toBytes(value));
+      assertThat(
+              sendRequest(
+                  http,
+                  base + "/v1/meters:batchGet?cutoff=" + time,
+                  "{\"keys\": [\"meter-1\", \"none\"]}"))
+          .containsAnyOf(value, encodedValue)
+          .contains("null");
+      int partition = LumenClient.computePartition(toBytes("meter-1"));
+      assertThat(
+              sendRequest(
+                  http,
+                  base
+                      + "/v1/meters?match=meter-1&first_partition=%d&cutoff=%d"
+                          .formatted(partition, time),
+                  null))
+          .containsAnyOf(value, encodedValue);
+      assertThat(sendRequest(http, base + "/v1/status", null))
+          .contains("\"time\":%d,\"state\":\"closed\"".formatted(time));
+      assertThat(sendRequest(http, base + "/metrics", null))
+          .contains("lumen_cutoffs{state=\"closed\"} 1", "lumen_cutoff_late_writes_total 1");
+      try (var browser = new Browser()) {
+        browser.openPage(base + "/");
+        browser.waitForText(
+            "#notices", "closed, with %,d readings".formatted(expectedSequences.size()));
+      }
+    }
+  }
+
+  /** Returns the status and the body. A request with a {@code body} is a POST. */
+  private static String sendRequest(HttpClient http, String url, @Nullable String body)
+      throws Exception {
+    var request = HttpRequest.newBuilder(URI.create(url));
+    if (body != null) {
+      request.header("Content-Type", "application/json").POST(BodyPublishers.ofString(body));
+    }
+    HttpResponse<String> response = http.send(request.build(), BodyHandlers.ofString());
+    return response.statusCode() + " " + response.body();
   }
 
   private List<String> exportLines(Object... options) throws IOException {

@@ -19,14 +19,14 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Headless Chromium; {@code chromium} and {@code chromedriver} must be on the PATH. */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
   private static final Path SCREENSHOT_DIRECTORY = Path.of("target", "screenshots");
   private static final int WIDTH = 1_400;
 
   private final ChromeDriver driver;
   private int width = WIDTH;
 
-  Browser() {
+  public Browser() {
     var options = new ChromeOptions().setBinary(findProgram("chromium"));
     options.setAcceptInsecureCerts(true);
     options.addArguments(
@@ -54,7 +54,7 @@ final class Browser implements AutoCloseable {
         .orElseThrow(() -> new IllegalStateException(name + " is not on the PATH"));
   }
 
-  void openPage(String url) {
+  public void openPage(String url) {
     driver.get(url);
   }
 
@@ -71,7 +71,7 @@ final class Browser implements AutoCloseable {
     return (Long) runScript("return document.querySelectorAll(arguments[0]).length", selector);
   }
 
-  void waitForText(String selector, String expectedPart) {
+  public void waitForText(String selector, String expectedPart) {
     await()
         .atMost(Duration.ofSeconds(60))
         .until(() -> getText(selector), text -> text.contains(expectedPart));

@@ -1,4 +1,4 @@
-package io.lumen.cutoff;
+package io.lumen.metrics;
 
 import io.lumen.ring.Cutoff;
 
