@@ -22,7 +22,7 @@ The price: a machine whose steps take over 40 ms for any reason gets only the mi
 live traffic. At a load average of 110 on 32 cores, one restarted node was not ready after 75 s. That is
 why the catch-up's minimum is a quarter of the live writes, and not a sixteenth.
 
-Copies later got a [maximum rate](../measurements/flow-control-runs.md#latency-while-a-slow-home-is-evicted) too.
+Copies later got a [maximum rate](../measurements/flow-control-runs.md#latency-while-a-slow-home-is-evicted) too, until [steps became small and overlapped](watermarks.md).
 
 The minimum rate and the 10% limit conflict when a node holds much data for its disk, and convergence wins.
 

@@ -1,6 +1,6 @@
 # Catch-up, copying and anti-entropy
 
-Status: current.
+Status: current below feature level 4; from then on, superseded in part by [watermarks](watermarks.md).
 
 Problem: under 27,000 writes/s some records always differ between two replicas, because they are in
 flight. Repair must finish anyway, must not transfer them, and must cost under 0.5% of replication.

@@ -1,6 +1,6 @@
 # Delayed probes of a coordinator hide a home's slow link
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent tester of the flow-control fixes (a model). One of three nodes coordinated all writes, and a home with a 4 Mbit/s inbound link missed about 80% of its copies.
 With 50 Mbit/s to the healthy home, the slow one was not `SLOW` within 150 s, in 2 of 2 runs. Before d6041b57 it was after 30 s. Without that limit, it took 60 and 123 s on a busy machine.
@@ -33,7 +33,6 @@ In the second row's, the slow home only just exceeded the threshold, with 13, 13
 The healthy home's shares overlap the 6 to 59% of the slow home on processes, so no threshold separates them.
 Comparing the delays at the coordinator was rejected by argument: its two paths have the same limits in `delayedProbesHideSlowHome` and in `senderWithACongestedUplinkMakesNoHomeSlow`.
 
-**Why it is open.** Whatever delays the coordinator's probes can also delay those of a healthy home.
-The mark stays, because evicting a healthy node is worse.
+**Fix.** Whatever delays the coordinator's probes can also delay those of a healthy home, so the home now [measures its inbound rate](congested-sender-makes-peers-slow.md) instead. The mark counts only below feature level 4.
 
-**Test.** `SlowStateLoadTest.delayedProbesHideSlowHome` passes while the bug exists. `senderWithACongestedUplinkMakesNoHomeSlowUnderJitter` has the third row's scenario.
+**Test.** `SlowStateLoadTest.delayedProbesOfTheSenderDoNotHideSlowHome`. `senderWithACongestedUplinkMakesNoHomeSlowUnderJitter` has the third row's scenario.
