@@ -37,7 +37,7 @@ its topology, so that is not proven. A run at 1.2 M was not reproduced.
 | Socket threads: reading, TLS, validation and hashing | 1.96 M | 1.34 | 840 |
 | The same, and a fork-join of the table writes | **2.65 M** | **1.81** | 1,002 |
 
-Two earlier versions of the last gave 1.79 and 1.59 times in such runs, and socket threads without the hashing 1.05.
+With 2 CPUs, the three gave 1.61, 1.94 and 2.13 M, at 733, 766 and 818 ns. Two earlier versions of the last gave 1.79 and 1.59 times in such runs, and socket threads without the hashing 1.05.
 
 - **Socket threads alone** leave the loop with the table, and make it slower: every record now comes from another core's cache.
   Copying a record's 245 bytes from another CPU took 18 ns, and overwriting them 35 to 80 ns, against 8 and 10 ns between the nearest CPUs.
