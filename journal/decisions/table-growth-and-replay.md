@@ -23,9 +23,11 @@ A partition of more than 8 sub-tables still reads the records in a split. Otherw
 | 700,000 inserts/s, 2 CPUs; worst p99 of a million inserts | 20 to 30 M | 40 to 53 M |
 |---|---|---|
 | Old | 400 ms | 308 ms |
-| New | 9 ms | 356 ms |
+| New, before the last change | 9 ms | 356 ms |
+| New, two later runs | 13, 9 ms | 25, 15 ms |
 
-That run preceded the last change. Its thread was saturated at times, also at 39 M keys (188 ms), where little splits.
+In the run with 356 ms, the thread was saturated at times, also at 39 M keys (188 ms), where little splits. The later runs met another load of the machine, and
+the old store was not repeated beside them. The margin is small: an insert there takes up to 1,160 of the 1,430 ns that the rate allows.
 
 **Wrong guess:** that splits were most of the cost. An insert takes 500 to 1,000 ns without them, nearly half of it in cache and TLB misses on the index's Java objects. The next step is one native
 cache line for each sub-table, with its counters. Huge pages for the heap (`-XX:+UseTransparentHugePages`) gained about 10% in one pair of runs, and another prefetch loop for the directories nothing.
