@@ -43,7 +43,8 @@ So the warm gain is about 2.3, and **the goal of 2.5 is missed**. The long run o
 
 On new nodes, a lone write took 1.43 ms in Java and 1.91 ms in RESP, against 1.55 and 1.86 for 358eb0c. After a load, it took 1.74 to 1.90
 and 2.00 to 2.11 ms, against 1.15 and 1.47. After a load of 64 KiB values, sequential writes of 1 KB ran at 514/s in RESP and 396/s in HTTP,
-against 911 and 843. **The cause of that is not known.** On saturated CPUs, new nodes of both versions were equal.
+against 911 and 843. **The cause of that is not known.** On saturated CPUs, new nodes of both versions were equal. On 3 CPUs, two
+samples within 10 s gave 96 and 542/s, and 133 and 384 for 358eb0c, so the compiler's load and the pacer's CPU term may explain it.
 
 ## Why polling lost
 
