@@ -42,6 +42,9 @@ Three TLS nodes and the writer on 5 CPUs of a busy AMD EPYC VM with one disk. Re
 Repair at 1 M waits longer, because its live writes seem about to replace the data. In that restart, the median second's p99 rose from 8.8 to 34 ms, and the worst to 406;
 358eb0c had 11, 17 and 52. So the faster catch-up costs latency where the nodes share their CPUs.
 
+Limiting a source to half of its event loop (`source-duty-cycle.patch`) showed no gain above the noise. Time and median p99 were 14.7 s, 43.1 ms; 15.6 s, 52.9 ms with it, and 9.6 s, 28.2 ms; 14.8 s, 69.5 ms without.
+One run had a p99 of 580 ms before the fault.
+
 Each change to the lost disk's copy, whose usual p99 was 14 ms:
 
 | Change | CPUs | Seconds | Median second's p99, ms |
@@ -65,3 +68,4 @@ A copy still lists 8 bytes for each record to its second source, and receives th
 ## Tests
 
 Every seed checks twice a second that no watermark hides a version (`WatermarkChecker`). `WatermarkTest` loses, damages and rolls back disks, and detects the removal of six rules.
+A new node beside two processes of 0.3.0 caught up, was repaired and was rebuilt once each, and `verify` then found no difference.
