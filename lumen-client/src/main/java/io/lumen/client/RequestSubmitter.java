@@ -156,6 +156,11 @@ final class RequestSubmitter {
             });
   }
 
+  /** See {@link ClientWorker#checkConnection}. */
+  void checkConnection() {
+    workers.selectWorker().checkConnection();
+  }
+
   int getMaxQueryCount() {
     return readBackpressure.getMaxQueryCount();
   }

@@ -49,6 +49,9 @@ final class SilenceWatch implements SilenceEvents.Listener {
         onUnknown(PartitionRange.ALL);
       }
     }
+    if (pendingEvents.element() instanceof SilenceEvent.Unknown) {
+      submitter.checkConnection();
+    }
     return Optional.of(pendingEvents.remove());
   }
 

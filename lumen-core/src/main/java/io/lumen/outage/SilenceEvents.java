@@ -1,6 +1,7 @@
 package io.lumen.outage;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.ValueLimits;
@@ -13,12 +14,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * One consumer's position in a {@link SilentSet}. Its events are the difference between the keys
@@ -29,7 +30,7 @@ import java.util.stream.IntStream;
  * its keys.
  */
 public final class SilenceEvents {
-  /** A step ends with the partition in which it has compared this many keys. */
+  /** Bounds a step's time and events, also within one partition. */
   private static final int STEP_KEY_COUNT = 2000;
 
   /** Receives events, on the router's thread. The lists are valid only during a call. */
@@ -44,102 +45,165 @@ public final class SilenceEvents {
     void onUnknown(PartitionRange partitions);
   }
 
-  private record Change(int partition, SilentSet.Snapshot current, RecordList departedVersions) {}
+  /**
+   * What the consumer was told of one partition: the keys of {@code target} before {@code
+   * targetIndex}, and those of {@code source} from {@code sourceIndex} on.
+   */
+  private record Merge(RecordList source, int sourceIndex, RecordList target, int targetIndex) {
+    boolean isEnded() {
+      return sourceIndex == source.size() && targetIndex == target.size();
+    }
+  }
+
+  /** One step's part of a partition. Its keys to read are {@code [firstKey, endKey)}. */
+  private record Slice(
+      int partition, Merge next, RecordList arrived, int firstKey, int departedEnd, int endKey) {}
 
   private final SilentSet set;
 
-  /** The keys of each partition whose last event was SILENT. */
+  /** For each partition, the snapshot that the consumer was told, unless it has a merge. */
   private final RecordList[] reportedVersions = new RecordList[Partitions.COUNT];
+
+  private final Map<Integer, Merge> mergesByPartition = new HashMap<>();
+
+  /** The other keys whose last event was SILENT. Each round reads them. */
+  private final Map<Integer, Set<ByteBuffer>> unlistedKeysByPartition = new HashMap<>();
 
   private final BitSet unknownPartitions = new BitSet();
   private int nextPartition;
+  private int stepKeyCount;
 
   /** {@code silentKeys} are those whose last event in an earlier watch was SILENT. */
   public SilenceEvents(SilentSet set, Collection<byte[]> silentKeys) {
     this.set = set;
     Arrays.fill(reportedVersions, SilentSet.Snapshot.EMPTY.versions());
-    Map<Integer, RecordList> keysByPartition = new HashMap<>();
-    silentKeys.stream()
-        .map(ByteBuffer::wrap)
-        .distinct()
-        .forEach(
-            key ->
-                keysByPartition
-                    .computeIfAbsent(Partitions.compute(key.array()), unused -> new RecordList())
-                    .addKey(key.array()));
-    keysByPartition.forEach((partition, keys) -> reportedVersions[partition] = keys);
+    for (byte[] key : silentKeys) {
+      Limits.checkKeyLength(key.length);
+      unlistedKeysByPartition
+          .computeIfAbsent(Partitions.compute(key), unused -> new LinkedHashSet<>())
+          .add(ByteBuffer.wrap(key.clone()));
+    }
   }
 
   /**
-   * Reports the events of the next partitions. One step runs at a time, and the first round follows
-   * a refresh.
+   * Reports the next events. One step runs at a time, and the first round follows a refresh.
    *
    * @return whether the step has ended a round over all partitions
    */
+  @SuppressWarnings("ReferenceEquality") // A snapshot is replaced when it changes.
   public CompletableFuture<Boolean> runStep(Router router, Listener listener) {
-    List<Change> changes = new ArrayList<>();
-    var departedKeys = new RecordList();
-    for (int keyCount = 0;
-        nextPartition < Partitions.COUNT && keyCount < STEP_KEY_COUNT;
-        nextPartition++) {
-      SilentSet.Snapshot current = set.getSnapshot(nextPartition);
-      RecordList reported = reportedVersions[nextPartition];
-      if (!set.isKnown(nextPartition)) {
-        unknownPartitions.set(nextPartition);
-      } else if (reported != current.versions()) {
-        RecordList departed = subtractKeys(reported, current.versions());
-        changes.add(new Change(nextPartition, current, departed));
-        addKeysWithoutValues(departed, departedKeys);
-        keyCount += reported.size() + current.versions().size();
+    List<Slice> slices = new ArrayList<>();
+    var keys = new RecordList();
+    for (stepKeyCount = 0; nextPartition < Partitions.COUNT && stepKeyCount < STEP_KEY_COUNT; ) {
+      int partition = nextPartition++;
+      RecordList current = set.getSnapshot(partition).versions();
+      Merge merge = mergesByPartition.get(partition);
+      if (!set.isKnown(partition)) {
+        unknownPartitions.set(partition);
+      } else if (merge != null
+          || reportedVersions[partition] != current
+          || unlistedKeysByPartition.containsKey(partition)) {
+        Slice slice =
+            takeSlice(
+                partition,
+                merge != null ? merge : new Merge(reportedVersions[partition], 0, current, 0),
+                keys);
+        slices.add(slice);
+        if (!slice.next().isEnded() || slice.next().target() != current) {
+          nextPartition--;
+          break;
+        }
       }
     }
     return router
-        .readEach(departedKeys)
+        .readEach(keys)
         .thenApply(
             read -> {
-              int firstIndex = 0;
-              for (Change change : changes) {
-                reportChange(change, read, firstIndex, listener);
-                firstIndex += change.departedVersions().size();
-              }
+              slices.forEach(slice -> reportSlice(slice, read, listener));
               return tryEndRound(listener);
             });
   }
 
-  private static void addKeysWithoutValues(RecordList versions, RecordList keys) {
-    for (int index = 0; index < versions.size(); index++) {
-      keys.addKey(versions.getKey(index));
-      ValueLimits.setLimit(keys.getBuffer(), keys.getOffset(keys.size() - 1), 1);
+  /** Adds the keys that only a read can decide to {@code keys}. */
+  private Slice takeSlice(int partition, Merge merge, RecordList keys) {
+    RecordList source = merge.source();
+    RecordList target = merge.target();
+    int sourceIndex = merge.sourceIndex();
+    int targetIndex = merge.targetIndex();
+    var arrived = new RecordList(0, 0);
+    int firstKey = keys.size();
+    for (;
+        stepKeyCount < STEP_KEY_COUNT
+            && (sourceIndex < source.size() || targetIndex < target.size());
+        stepKeyCount++) {
+      int order =
+          sourceIndex == source.size()
+              ? 1
+              : targetIndex == target.size()
+                  ? -1
+                  : KeySort.compareKeys(source, sourceIndex, target, targetIndex);
+      if (order < 0) {
+        addKeyWithoutValue(keys, source.getKey(sourceIndex));
+      } else if (order > 0) {
+        arrived.addRecord(target.getBuffer(), target.getOffset(targetIndex));
+      }
+      sourceIndex += order <= 0 ? 1 : 0;
+      targetIndex += order >= 0 ? 1 : 0;
     }
+    var next = new Merge(source, sourceIndex, target, targetIndex);
+    int departedEnd = keys.size();
+    if (next.isEnded()) {
+      unlistedKeysByPartition
+          .getOrDefault(partition, Set.of())
+          .forEach(key -> addKeyWithoutValue(keys, key.array()));
+      stepKeyCount += keys.size() - departedEnd;
+    }
+    return new Slice(partition, next, arrived, firstKey, departedEnd, keys.size());
   }
 
-  private void reportChange(Change change, ReadResult read, int firstIndex, Listener listener) {
-    int partition = change.partition();
-    RecordList departed = change.departedVersions();
-    if (read.findFailure(firstIndex, firstIndex + departed.size()) != null) {
+  private static void addKeyWithoutValue(RecordList keys, byte[] key) {
+    keys.addKey(key);
+    ValueLimits.setLimit(keys.getBuffer(), keys.getOffset(keys.size() - 1), 1);
+  }
+
+  private void reportSlice(Slice slice, ReadResult read, Listener listener) {
+    int partition = slice.partition();
+    if (read.findFailure(slice.firstKey(), slice.endKey()) != null) {
       unknownPartitions.set(partition);
+      nextPartition = Math.max(nextPartition, partition + 1);
       return;
     }
-    RecordList current = change.current().versions();
-    RecordList arrived = subtractKeys(current, reportedVersions[partition]);
-    for (int index = 0; index < arrived.size(); index++) {
-      listener.onSilent(arrived, index);
+    Set<ByteBuffer> unlistedKeys =
+        Objects.requireNonNullElseGet(
+            unlistedKeysByPartition.remove(partition), LinkedHashSet::new);
+    for (int index = 0; index < slice.arrived().size(); index++) {
+      if (unlistedKeys.isEmpty()
+          || !unlistedKeys.remove(ByteBuffer.wrap(slice.arrived().getKey(index)))) {
+        listener.onSilent(slice.arrived(), index);
+      }
     }
     RecordList stored = read.records();
-    var stillSilent = new RecordList(0, 0);
-    for (int index = firstIndex; index < firstIndex + departed.size(); index++) {
-      if (stored.getSequence(index) == Records.ABSENT) {
+    for (int index = slice.firstKey(); index < slice.endKey(); index++) {
+      ByteBuffer key = ByteBuffer.wrap(stored.getKey(index));
+      if (index >= slice.departedEnd() && !unlistedKeys.remove(key)) {
+        continue;
+      } else if (stored.getSequence(index) == Records.ABSENT) {
         listener.onRemoved(stored, index);
       } else if (isRecent(stored.getReceiveTime(index), set.getCutoff(partition))) {
         listener.onReturned(stored, index);
       } else {
-        stillSilent.addVersion(stored.getBuffer(), stored.getOffset(index));
+        unlistedKeys.add(key);
       }
     }
-    for (int index = 0; stillSilent.size() > 0 && index < current.size(); index++) {
-      stillSilent.addVersion(current.getBuffer(), current.getOffset(index));
+    if (!unlistedKeys.isEmpty()) {
+      unlistedKeysByPartition.put(partition, unlistedKeys);
     }
-    reportedVersions[partition] = stillSilent.size() == 0 ? current : stillSilent;
+    if (slice.next().isEnded()) {
+      mergesByPartition.remove(partition);
+      reportedVersions[partition] = slice.next().target();
+    } else {
+      mergesByPartition.put(partition, slice.next());
+    }
   }
 
   private static boolean isRecent(long time, long cutoff) {
@@ -154,20 +218,5 @@ public final class SilenceEvents {
     unknownPartitions.clear();
     nextPartition = 0;
     return true;
-  }
-
-  /** Returns the entries of {@code left} whose keys {@code right} lacks. */
-  private static RecordList subtractKeys(RecordList left, RecordList right) {
-    if (left.size() == 0 || right.size() == 0) {
-      return left;
-    }
-    Set<ByteBuffer> rightKeys =
-        IntStream.range(0, right.size())
-            .mapToObj(index -> ByteBuffer.wrap(right.getKey(index)))
-            .collect(Collectors.toSet());
-    return left.copyRecords(
-        IntStream.range(0, left.size())
-            .filter(index -> !rightKeys.contains(ByteBuffer.wrap(left.getKey(index))))
-            .toArray());
   }
 }

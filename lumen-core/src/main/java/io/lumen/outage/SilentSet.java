@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * The silent keys of the whole cluster, as of the last refresh. A refresh lists only the partitions
@@ -25,23 +24,20 @@ public final class SilentSet {
   public static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
 
   /**
-   * The silent keys of one partition. It is immutable, and replaced when they change.
+   * The silent keys of one partition. They are in the order of {@link KeySort}. It is immutable,
+   * and replaced when they change.
    *
    * @param keyDigest the sum of their key hashes
    */
   record Snapshot(RecordList versions, long keyDigest) {
     static final Snapshot EMPTY = new Snapshot(new RecordList(0, 0), 0);
 
-    /** Copies {@code versions} into the least memory. */
     static Snapshot create(RecordList versions) {
       long keyDigest = 0;
       for (int index = 0; index < versions.size(); index++) {
         keyDigest += Records.hashKey(versions.getBuffer(), versions.getOffset(index));
       }
-      return versions.size() == 0
-          ? EMPTY
-          : new Snapshot(
-              versions.copyRecords(IntStream.range(0, versions.size()).toArray()), keyDigest);
+      return versions.size() == 0 ? EMPTY : new Snapshot(KeySort.sortRecords(versions), keyDigest);
     }
   }
 

@@ -7,7 +7,7 @@ import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.feed.ChangeFeed;
 import io.lumen.feed.FeedFilter;
-import io.lumen.outage.CountRequest;
+import io.lumen.outage.BatchedCounts;
 import io.lumen.outage.PrefixCounts;
 import io.lumen.outage.SharedWatches;
 import io.lumen.outage.SilentQuery;
@@ -132,7 +132,7 @@ public interface Backend {
   CompletableFuture<ScanPage> scanSilent(
       long cursor, PartitionRange partitions, int count, SilenceFilter filter);
 
-  /** See {@link CountRequest#countKeys}. */
+  /** See {@link BatchedCounts#countKeys}. */
   CompletableFuture<PrefixCounts> countSilent(SilentQuery query);
 
   /** See {@link SharedWatches#openViewer}. */
@@ -149,6 +149,7 @@ public interface Backend {
       Router router,
       Directory directory,
       Supplier<CompletableFuture<Long>> keyCounter,
+      BatchedCounts counts,
       SharedWatches watches)
       implements Backend {
     /** The watches take at most this part of the heap. */
@@ -160,6 +161,7 @@ public interface Backend {
           router,
           directory,
           keyCounter,
+          new BatchedCounts(router),
           new SharedWatches(router, Runtime.getRuntime().maxMemory() / WATCH_HEAP_DIVISOR));
     }
 
@@ -180,7 +182,7 @@ public interface Backend {
 
     @Override
     public CompletableFuture<PrefixCounts> countSilent(SilentQuery query) {
-      return CountRequest.countKeys(router, query);
+      return counts.countKeys(query);
     }
 
     @Override

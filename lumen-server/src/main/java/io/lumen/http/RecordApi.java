@@ -14,6 +14,7 @@ import io.lumen.gateway.Backend;
 import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.http.Route.Request;
+import io.lumen.outage.PrefixCounts;
 import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.KeyVersion;
@@ -292,12 +293,22 @@ final class RecordApi {
     var silentQuery =
         new SilentQuery(query.takeSilenceFilter(), query.takeInteger("prefix_length", 0));
     query.checkAllTaken();
-    return reserveResult(request, 1, Quota.MIXED_SETS)
-        .thenCompose(_ -> request.account().backend.countSilent(silentQuery))
-        .thenApply(
-            counts ->
-                Response.createJson(
-                    JsonWriter.encodeObject(json -> RecordJson.writeCounts(json, counts))));
+    return request
+        .account()
+        .backend
+        .countSilent(silentQuery)
+        .thenCompose(counts -> encodeCounts(request, counts));
+  }
+
+  /** The viewers share the counts, so only the reply needs memory. */
+  private CompletableFuture<Response> encodeCounts(Request request, PrefixCounts counts) {
+    int byteCount = RecordJson.estimateBytes(counts);
+    return request
+        .admission()
+        .acquire(request.account().reads, byteCount, Quota.MIXED_SETS)
+        .thenApplyAsync(
+            _ -> Response.encodeJson(byteCount, json -> RecordJson.writeCounts(json, counts)),
+            selectExecutor(byteCount));
   }
 
   /** Returns a page of records, or with a {@code filter} one of silent keys. */

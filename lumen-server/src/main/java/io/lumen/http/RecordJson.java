@@ -300,6 +300,14 @@ final class RecordJson {
     writeBytes(json, KEY, KEY_BASE64, key);
   }
 
+  /** Returns about how many bytes {@link #writeCounts} writes. */
+  static int estimateBytes(PrefixCounts counts) {
+    return counts.getCountsByPrefix().keySet().stream()
+            .mapToInt(prefix -> prefix.length / 3 * 4 + MAX_FIELD_OVERHEAD_BYTES / 2)
+            .sum()
+        + MAX_FIELD_OVERHEAD_BYTES;
+  }
+
   static void writeCounts(JsonGenerator json, PrefixCounts counts) throws IOException {
     json.writeNumberField("count", counts.sumCounts());
     json.writeArrayFieldStart("prefixes");

@@ -349,7 +349,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       return true;
     }
     try {
-      if (command == Command.METER_LOCATE || command == Command.DBSIZE || isCutoffRead()) {
+      if (command == Command.METER_LOCATE
+          || command == Command.DBSIZE
+          || command == Command.METER_SILENTCOUNT
+          || isCutoffRead()) {
         return startQuery(command, 1);
       } else if (command == Command.SCAN || command.isListing()) {
         return startQuery(command, Limits.MAX_REQUEST_RECORDS);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.network.Address;
+import io.lumen.outage.BatchedCounts;
 import io.lumen.outage.CountRequest;
 import io.lumen.outage.PrefixCounts;
 import io.lumen.outage.SilenceEvents;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Counts of silent keys, and their events. A key is silent after an hour. */
@@ -191,6 +193,40 @@ class OutageTest extends RawRecordFixture {
 
     position = new SilenceEvents(set, List.of(createKey("a0"), createKey("a2"), createKey("a0")));
     assertThat(takeEvents()).containsExactlyInAnyOrder("returned a0", "silent b0");
+  }
+
+  @Test
+  void stepsAreBoundedWithinOnePartition() {
+    startCluster(3);
+    saveReadings("{tag}", 5000, OLD_SECONDS);
+    callRouter(() -> set.refresh(client.router()));
+
+    callRouter(() -> position.runStep(client.router(), new EventRecorder()));
+
+    assertThat(events).hasSize(2000);
+    saveRecords(createReadings("{tag}", 500, 2, 0));
+    List<String> allEvents = new ArrayList<>(events);
+    allEvents.addAll(takeEvents());
+    assertThat(allEvents).doesNotHaveDuplicates();
+    assertThat(allEvents).filteredOn(it -> it.startsWith("silent")).hasSize(5000);
+    assertThat(allEvents).filteredOn(it -> it.startsWith("returned")).hasSize(500);
+  }
+
+  @Test
+  void viewersOfOneGatewayShareTheResultOfARequestThatBeganAfterThem() {
+    startCluster(3);
+    var counts = new BatchedCounts(client.router());
+    var query = new SilentQuery(FILTER, 0);
+
+    List<CompletableFuture<PrefixCounts>> results =
+        callRouter(
+            () ->
+                CompletableFuture.completedFuture(
+                    Stream.generate(() -> counts.countKeys(query)).limit(3).toList()));
+
+    assertThat(cluster.join(results.get(1)))
+        .isSameAs(cluster.join(results.get(2)))
+        .isNotSameAs(cluster.join(results.get(0)));
   }
 
   @Test
