@@ -10,6 +10,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The audit log](decisions/audit-log.md): current
 - [A budget for background work](decisions/background-budget.md): current
 - [Commit batching, socket polling and TLS in bulk](decisions/batching.md): current
+- [The change feed](decisions/change-feed.md): current
 - [A full home pulls before another one stops](decisions/check-stop-pulls.md): current
 - [How the history checker, the seeds and bench check generations](decisions/checking-generations.md): current
 - [Packaging the Java client](decisions/client-packaging.md): current
@@ -20,6 +21,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Reloading credentials](decisions/credentials-reload.md): current
 - [The data path: direct and forwarded, paced output, credit](decisions/data-path.md): current
 - [Dead connections and changed addresses](decisions/dead-connections.md): current
+- [A ring change erases only after a delete](decisions/deferred-erasure.md): current
 - [Environments](decisions/environments.md): current
 - [Erasing deleted values](decisions/erasure.md): current
 - [Evicting a slow node, and maintenance](decisions/eviction.md): current
@@ -28,6 +30,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The phi model and its thresholds](decisions/failure-detection-phi.md): current
 - [Dead or busy](decisions/failure-detection.md): current
 - [Flow control: queues that are bounded in time](decisions/flow-control.md): current
+- [The cost of a write through RESP, HTTP and the sink](decisions/gateway-cost.md): current
 - [Isolation in the gateway](decisions/gateway-isolation.md): current
 - [Gossip](decisions/gossip.md): current
 - [The handshake thread](decisions/handshake-thread.md): current
@@ -42,9 +45,11 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The Kafka sink's flow control](decisions/kafka-sink.md): current
 - [Lasting faults in the random mix](decisions/lasting-faults.md): current
 - [Delete, reset and silent keys](decisions/life-cycle.md): superseded by versions
+- [Commits and wake-ups at the fleet's load](decisions/low-load-batching.md): current
 - [Of two values for one version, the value that two homes hold wins](decisions/majority-value.md): current
 - [Mutations without branches in protocol code](decisions/mutations.md): current
 - [Named tokens](decisions/named-tokens.md): current
+- [A saturated event loop forks its reads and its table writes](decisions/node-threads.md): current
 - [A node reports its own pauses in surveys](decisions/pauses-in-surveys.md): current
 - [A power cut on one machine](decisions/power-cut-test.md): current
 - [Prometheus discovers its targets from any node](decisions/prometheus-target-discovery.md): current
@@ -64,6 +69,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A client that never fetched the new ring](decisions/ring-refresh.md): current
 - [Token allocation](decisions/ring.md): current
 - [A node with an incomplete table asks its seeds over TCP](decisions/seed-exchange-over-tcp.md): current
+- [Admission by packets and handshakes](decisions/send-interval.md): current
 - [Load, slow nodes and availability in the simulator](decisions/simulated-load.md): current
 - [The cluster simulator](decisions/simulator.md): current
 - [Requests that failed while a link opened](decisions/simultaneous-connect.md): current
@@ -76,6 +82,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Scrubbing the log, and late moves](decisions/storage-scrub.md): current
 - [Keys under one hash tag (D5)](decisions/storage-sub-tables.md): current
 - [The record table](decisions/storage-table.md): current
+- [Growth of the table, and replay on several cores](decisions/table-growth-and-replay.md): current
 - [The test suite runs in phases, each with its own JVM count](decisions/test-suite-phases.md): current
 - [One, two or four tokens per node](decisions/token-count.md): current
 - [The test of the rolling upgrade](decisions/upgrade-test.md): current
@@ -83,7 +90,10 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Versions in RESP and HTTP](decisions/versions-in-gateways.md): current
 - [The writer names the generation](decisions/versions.md): current
 - [Warm starts](decisions/warm-start.md): current
+- [Pulls fetch what has changed since a watermark](decisions/watermarks.md): current
 - [Observers as witnesses](decisions/witnesses.md): current
+- [Overlapping writes without a second commit](decisions/write-order.md): current
+- [The writer's time of a reading](decisions/writer-time.md): current
 
 ## measurements
 
@@ -205,7 +215,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A home that missed a tombstone kept the deleted value in its files](bugs/erasure/deleted-value-stays-on-absent-home.md): fixed
 - [The erasure of a large node took more than 10 minutes](bugs/erasure/erasure-exceeds-ten-minutes.md): fixed
 - [A full home and a waiting replacement kept deleted values](bugs/erasure/full-node-keeps-deleted-value.md): open
-- [A join without any delete rewrites the logs](bugs/erasure/join-erasure-saturates-slow-disks.md): open
+- [A join without any delete rewrites the logs](bugs/erasure/join-erasure-saturates-slow-disks.md): fixed
 - [A home that missed a delete kept the value if one ring change moved both other homes](bugs/erasure/missed-delete-not-erased-after-removal.md): fixed
 - [A waiting replacement, or a node restarted outside the ring, kept deleted values](bugs/erasure/outside-node-keeps-deleted-value.md): fixed
 - [A delete that was answered `SUPERSEDED` erased nothing](bugs/erasure/superseded-delete-not-erased.md): fixed
@@ -213,8 +223,8 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/failure-detection
 
-- [A coordinator with a congested uplink made healthy homes SLOW](bugs/failure-detection/congested-sender-makes-peers-slow.md): open
-- [Delayed probes of a coordinator hide a home's slow link](bugs/failure-detection/delayed-probes-hide-slow-home.md): open
+- [A coordinator with a congested uplink made healthy homes SLOW](bugs/failure-detection/congested-sender-makes-peers-slow.md): fixed
+- [Delayed probes of a coordinator hide a home's slow link](bugs/failure-detection/delayed-probes-hide-slow-home.md): fixed
 - [Two groups stayed `DOWN` to each other after a partition](bugs/failure-detection/gossip-split-never-heals.md): fixed
 - [One broken link got a healthy node evicted](bugs/failure-detection/one-broken-link-evicts-node.md): fixed
 - [A long outage just after a short one made a node `SLOW`](bugs/failure-detection/outage-after-partition-makes-node-slow.md): fixed
@@ -223,6 +233,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Short stalls hid a slow node](bugs/failure-detection/short-stalls-hide-slow-node.md): fixed
 - [A client behind a slow link hides a slow node](bugs/failure-detection/slow-client-hides-slow-home.md): open
 - [A node with a very slow link became SLOW late, or never](bugs/failure-detection/slow-link-is-not-slow.md): fixed
+- [A starved home stopped being SLOW when it lost its vote](bugs/failure-detection/starved-home-recovers-without-its-vote.md): fixed
 
 ## bugs/gateways
 
@@ -291,9 +302,9 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A connection that died behind a proxy failed requests for 10 s](bugs/overload/dead-proxy-connections.md): fixed
 - [Forwarding senders got a small part of the capacity of CPU-bound homes](bugs/overload/forwarding-senders-reduce-goodput.md): open
 - [Held writes reduced goodput and passed their deadline](bugs/overload/held-writes-reduce-goodput.md): fixed
-- [Forwarded writes failed on a healthy cluster at one-way delays of 300 ms and more](bugs/overload/high-latency-fails-forwarded-writes.md): open
+- [Forwarded writes failed on a healthy cluster at one-way delays of 300 ms and more](bugs/overload/high-latency-fails-forwarded-writes.md): fixed
 - [An idle coordinator answers `TIMEOUT` long after the loss of a quorum](bugs/overload/idle-coordinator-late-timeout.md): open
-- [A late write waits behind a larger value that two full homes refuse](bugs/overload/late-write-waits-behind-a-refused-value.md): open
+- [A late write waits behind a larger value that two full homes refuse](bugs/overload/late-write-waits-behind-a-refused-value.md): fixed
 - [200 new clients got under 10% of the goodput of CPU-bound nodes](bugs/overload/many-clients-cpu-bound-nodes.md): open
 - [700 clients that started at once in one JVM kept failing](bugs/overload/new-clients-collapse.md): open
 - [One of 200 senders doubled its share of a saturated disk](bugs/overload/one-sender-doubles-its-share.md): fixed
@@ -377,7 +388,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A delete ruled out the late `--moved` of two copied homes](bugs/restart/late-move-fails-after-delete.md): fixed
 - [One delete defeated a late `--moved` beside a dead home](bugs/restart/late-move-fails-beside-dead-home.md): fixed
 - [A snapshot with memory resumed as the same run, and no witness objected](bugs/restart/memory-snapshot-keeps-run-id.md): open
-- [Two seeds fail P9 after a catch-up on a full disk](bugs/restart/omission-outlasts-a-full-disk.md): open
+- [Two seeds fail P9 after a catch-up on a full disk](bugs/restart/omission-outlasts-a-full-disk.md): fixed
 - [After partial restarts, the cluster did not form without its seed](bugs/restart/partial-restart-forgets-addresses.md): fixed
 - [A copy of a disk that voted on some replica sets was no evidence against its original](bugs/restart/partly-voting-copy-is-exempt.md): fixed
 - [A restart beside a home with blocked TCP left two healthy homes without a quorum](bugs/restart/restart-beside-blocked-home.md): fixed
@@ -411,7 +422,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Writes failed for 2 s if a member and a joiner crashed as a join began](bugs/ring/crashes-at-start-of-join.md): fixed
 - [A node whose log writes fail was never evicted](bugs/ring/failing-disk-never-evicted.md): fixed
 - [A joiner in a crash loop kept the ring joint](bugs/ring/failing-joiner-never-aborted.md): fixed
-- [A copy that advances is aborted in its receiver's fifth run](bugs/ring/fifth-run-aborts-advancing-copy.md): open
+- [A copy that advances is aborted in its receiver's fifth run](bugs/ring/fifth-run-aborts-advancing-copy.md): fixed
 - [`remove` did not find a joiner that gossip had forgotten](bugs/ring/forgotten-joiner-not-removed.md): fixed
 - [The replacement of a node with a hung disk exited](bugs/ring/hung-disk-replacement-refused.md): fixed
 - [`init` created a second ring beside an existing cluster](bugs/ring/init-serves-empty-ring.md): fixed
@@ -449,7 +460,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A missing node.crt was reported as "File does not contain valid certificates"](bugs/security/missing-certificate-names-no-cause.md): fixed
 - [A missing token file lowered a client's role](bugs/security/missing-token-file-downgrades-role.md): fixed
 - [SIGHUP ended a node that had just been started](bugs/security/reload-during-start-kills-node.md): fixed
-- [Requests failed when all nodes deleted the old cluster secret together](bugs/security/secret-rotation-fails-requests.md): open
+- [Requests failed when all nodes deleted the old cluster secret together](bugs/security/secret-rotation-fails-requests.md): fixed
 - [A mistyped token raised a cluster notice that advised SIGHUP](bugs/security/typo-raises-token-rejected.md): fixed
 - [A rolling restart onto an untrusted certificate passed every check](bugs/security/untrusted-certificate-looks-healthy.md): fixed
 - [A token file of zeros was a valid token](bugs/security/zeroed-token-file-is-valid.md): fixed
