@@ -88,6 +88,11 @@ public final class PeerState {
     this.isSuspected = isSuspected;
   }
 
+  /** Returns whether it has missed copies since its last probe. */
+  public boolean hasMissedCopies() {
+    return missedCopyCount > 0;
+  }
+
   /** Returns for how long it has been needed, and has not been {@link Status#VOTING}. */
   public long getOutageNanos(long nowNanos) {
     return nowNanos - lastAvailableNanos;

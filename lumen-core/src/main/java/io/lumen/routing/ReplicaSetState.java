@@ -23,8 +23,13 @@ final class ReplicaSetState {
   /** A preferred home that is paused accepts a connection, but never completes its handshake. */
   private static final long MAX_CONNECT_WAIT_NANOS = MILLISECONDS.toNanos(1500);
 
-  /** How long a sender keeps the route that it has taken because of a fault, at most. */
-  private static final long MAX_DETOUR_NANOS = SECONDS.toNanos(20);
+  /**
+   * About how long a home lacks the versions that it has missed, so that reads need write-backs.
+   */
+  private static final long REPAIR_NANOS = SECONDS.toNanos(15);
+
+  /** How long a sender keeps the route that it has taken because of a standing queue. */
+  private static final long DETOUR_NANOS = SECONDS.toNanos(20);
 
   final HomeGroup homes;
 
@@ -91,7 +96,7 @@ final class ReplicaSetState {
             ? peer.getOutageNanos(nowNanos)
             : peer.getLink().getSilenceNanos(nowNanos);
     if (outageNanos > Operation.STALL_NANOS) {
-      long baseNanos = Math.min(outageNanos, MAX_DETOUR_NANOS / 2);
+      long baseNanos = peer.hasMissedCopies() ? REPAIR_NANOS : Math.min(outageNanos, REPAIR_NANOS);
       peer.avoidFor((long) (avoidancePerOutage * (double) baseNanos), nowNanos);
     }
   }
@@ -202,9 +207,9 @@ final class ReplicaSetState {
     }
     requestStandbyLinks();
     if (mayCoordinate) {
-      directWriteEndNanos = nowNanos + MAX_DETOUR_NANOS;
+      directWriteEndNanos = nowNanos + DETOUR_NANOS;
     } else if (route instanceof Route.Forwarded forwarded) {
-      homes.getPeer(forwarded.homeIndex()).avoidFor(MAX_DETOUR_NANOS, nowNanos);
+      homes.getPeer(forwarded.homeIndex()).avoidFor(DETOUR_NANOS, nowNanos);
     }
   }
 }

@@ -1,16 +1,21 @@
 package io.lumen.simulation.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.network.Address;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.routing.Router;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +43,39 @@ class RouteChoiceTest extends RawRecordFixture {
 
     assertThat(writeRecords(new RecordList().add(KEY, 2, new byte[1])))
         .containsExactly(Outcome.UNAVAILABLE);
+  }
+
+  @ParameterizedTest(name = "pausedIndex={0}")
+  @ValueSource(ints = {0, 1, 2})
+  void readsAvoidAHomeThatMissedCopiesInAPause(int pausedIndex) {
+    startCluster(1, 3, ClusterSettings.FOR_LOAD);
+    client = cluster.addDirectClient();
+    saveRecords(new RecordList().add(KEY, 1, new byte[1]));
+    SimulatedNode pausedNode = getNode(pausedIndex);
+    pausedNode.getProcess().pause();
+    for (int sequence = 2; sequence < 150; sequence++) {
+      saveRecords(new RecordList().add(KEY, sequence, new byte[10_000]));
+      cluster.getSimulation().runFor(MILLISECONDS.toNanos(10));
+    }
+    pausedNode.getProcess().resume();
+    runForSeconds(12);
+    List<SimulatedNode> readNodes = new ArrayList<>();
+    cluster
+        .getListeners()
+        .add(
+            new NodeListener() {
+              @Override
+              public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
+                if (request.type() == FrameType.READ_RECORDS) {
+                  readNodes.add(node);
+                }
+              }
+            });
+
+    RecordList records = callRouter(() -> client.router().read(new RecordList().addKey(KEY)));
+
+    assertThat(records.getSequence(0)).isEqualTo(149);
+    assertThat(readNodes).hasSize(ReplicaSet.QUORUM_SIZE).doesNotContain(pausedNode);
   }
 
   @Test
