@@ -332,6 +332,9 @@ public final class Node implements StatusSource {
     verifyDisk();
     ringChanger.tick(nowNanos);
     repair.tick(nowNanos);
+    if (voting.isVotingEverywhere()) {
+      inactiveHomes.storeVoteCounts(healthChecks.getNetworkCheck().findUnreachableCoReplicas());
+    }
     membership.raiseDeleteEpoch(
         context.deferredErasure.updateDeleteEpoch(membership.getDeleteEpoch()));
     cutoffs.tick();
@@ -372,9 +375,6 @@ public final class Node implements StatusSource {
       context.watermarks.persist(ring);
       context.keyedWatermarks.persist(ring);
       witnesses.persist(ring);
-      if (voting.isVotingEverywhere()) {
-        inactiveHomes.storeVoteCounts(healthChecks.getNetworkCheck().findUnreachableCoReplicas());
-      }
       featureSupport.recordCommonLevel(ring);
       context.committer.requestCommit();
     }

@@ -52,6 +52,7 @@ public final class InactiveHomes {
       storedCountsByDiskId.forEach(
           (diskId, count) -> sink.putLong(diskId).putLong(count.runId()).putLong(count.value()));
       context.store.putMetadata(METADATA_KEY, sink.toArray());
+      context.committer.requestCommit();
     }
   }
 
