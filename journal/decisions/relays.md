@@ -1,6 +1,6 @@
 # Relays for every sender
 
-Status: current.
+Status: off by default, until the [comparison on 300 machines](#the-comparison-with-paced-forwarding) decides.
 
 ## Problem
 
@@ -128,3 +128,34 @@ links to all homes.
 | ff02a53 | 0 | Relayed queues shed nothing, the others only after 45% of the timeout, and a burst leaves its relays within the period |
 
 The price, by reading: one slow set that gets over 30 MB/s from a client can block that client for up to 2.25 s.
+
+## The comparison with paced forwarding
+
+Relays caused [most errors of many small nodes with one client](router.md#small-nodes-on-one-machine), so `minRelaySetCount` now turns them off. Whether
+they win with hundreds of clients is **open**. One machine could not tell: on 75 small TLS nodes and 7 CPUs, 100 new clients in one JVM overloaded it
+with 20,000 writes/s in every variant. From second 15 to 27:
+
+| Variant | Writes/s | Errors |
+|---|---|---|
+| Paced | 6,700; 10,800 | 133,107; 73,318 |
+| Relayed | 13,700; 10,000 | 43,880; 88,295 |
+| An interval of 60 ms | 8,100 | 120,793 |
+
+The run that decides needs 300 one-core servers and 40 four-core load machines, for 8 minutes after the start. Copy the unpacked build and the
+credentials to each machine. The nodes keep their column links in all phases, and only the clients change.
+
+    patch -p1 <lumen-experiments/patches/relay-switch.patch      # in a copy; then build and unpack its tarball
+    export LUMEN=.../bin/lumen LUMEN_CREDENTIALS=.../credentials
+    # Server INDEX, from 0 to 299:
+    LUMEN_JAVA_OPTIONS=-Dlumen.minRelaySetCount=25 $LUMEN cluster start --directory DIRECTORY --nodes 1 --first-index INDEX \
+        --total-nodes 300 --host HOST --seeds HOST0:7400,HOST1:7400,HOST2:7400 --timeout 10m
+    # Load machine INDEX, from 0 to 39. START is one Unix time for all, 30 s ahead.
+    lumen-experiments/scripts/compare_relays load OUTPUT START INDEX 40 --seed HOST0:7400 --meters 40000000
+    # With the OUTPUT of every load machine:
+    lumen-experiments/scripts/compare_relays report OUTPUT...
+
+The first phase also warms the nodes, so compare the later ones. The prototype is not part of it; it still times records, not calls.
+
+If relays win, a sender should use them only while its coordinators have many senders, or the first case returns. If they lose, delete `Relays`, `RelayGrid`,
+`PathPolicy.Path.RELAYED`, the two relayed `OperationKind`s, `OperationState.BYPASSING` and `Dispatcher.tryKeepRelay`. `Request.Origin.RELAYED` and
+`PartialReplies` serve the senders of 0.3.0, and stay.

@@ -1,8 +1,8 @@
 # Forwarding senders got a small part of the capacity of CPU-bound homes
 
-Status: open in part; the [known issues](../../../docs/known-issues.md) have what remains.
+Status: fixed.
 
-**Partly fixed.**
+The [rebuilt router](../../decisions/router.md#a-standing-queue) has replaced the busy coordinators below, and gets over 60% in the last case.
 
 **Found by** the simulator, as [seed 1155](../../decisions/simulated-load.md), and by `OverloadTest`. The seed still replays at dc65ee0, with 13% of the capacity.
 
@@ -51,4 +51,4 @@ Single seeds of the middle column range from 266 to 1,164, so its differences ar
 | The seeds | 40% | They include the previous case. |
 
 **Test.** `OverloadTest.newForwardingClientsGetMostOfVerySmallCapacity` and `eightForwardingNodesGetMostOfTheCapacityOfSlowHomes`.
-`eightForwardingNodesGetUnderHalfOfTheCapacityOfThreeSlowHomes` is an expected failure.
+`eightForwardingNodesGetOverHalfOfTheCapacityOfThreeSlowHomes` requires 60%.

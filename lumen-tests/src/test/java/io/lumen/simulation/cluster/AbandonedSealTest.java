@@ -132,12 +132,26 @@ class AbandonedSealTest extends RawRecordFixture {
     assertThat(readVersion(b)).hasToString("1:9000");
   }
 
-  /** B and C have coordinated nothing yet, so neither has a link to itself. */
   @Test
   void twoHomesDoNotWaitForThePausedThird() {
     sendProposal(key, FIRST_VERSION, Seal.Decision.NONE, List.of(b));
     a.getProcess().pause();
     runForMillis(4500);
+
+    assertThat(countSeals(b) + countSeals(c)).isZero();
+  }
+
+  /** The first round begins after 2 s, asks only A and B, and would time out after 5 s more. */
+  @Test
+  void roundWithThePausedHomeEndsOnceTheThirdIsConnected() {
+    sendProposal(key, FIRST_VERSION, Seal.Decision.NONE, List.of(b));
+    a.getProcess().pause();
+    List<FrameRule> handshakes = new ArrayList<>(holds.hold(b, c, FrameType.HELLO));
+    handshakes.addAll(holds.hold(c, b, FrameType.HELLO));
+    b.getProcess().resetConnections(c.getAddress());
+    runForMillis(3500);
+    holds.release(handshakes);
+    runForMillis(3000);
 
     assertThat(countSeals(b) + countSeals(c)).isZero();
   }

@@ -77,7 +77,7 @@ class LifeCycleMutationTest {
             () -> new AbandonedSealTest().cancellationOfAKeyWithoutAReadingMovesTheReading()),
         pairWith(
             Mutation.SEAL_ROUND_OMITS_HOMES,
-            () -> new AbandonedSealTest().twoHomesDoNotWaitForThePausedThird()),
+            () -> new AbandonedSealTest().roundWithThePausedHomeEndsOnceTheThirdIsConnected()),
         pairWith(
             Mutation.SEAL_BLOCKS_NO_COPY, () -> new AbandonedSealTest().ringChangeWaitsForSeals()));
   }

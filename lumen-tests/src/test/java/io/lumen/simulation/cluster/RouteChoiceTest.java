@@ -53,12 +53,16 @@ class RouteChoiceTest extends RawRecordFixture {
     saveRecords(new RecordList().add(KEY, 1, new byte[1]));
     SimulatedNode pausedNode = getNode(pausedIndex);
     pausedNode.getProcess().pause();
-    for (int sequence = 2; sequence < 150; sequence++) {
+    long resumeNanos = cluster.getSimulation().getNanos() + MILLISECONDS.toNanos(1500);
+    for (int sequence = 2; cluster.getSimulation().getNanos() < resumeNanos; sequence++) {
       saveRecords(new RecordList().add(KEY, sequence, new byte[10_000]));
       cluster.getSimulation().runFor(MILLISECONDS.toNanos(10));
     }
     pausedNode.getProcess().resume();
-    runForSeconds(12);
+    for (int second = 0; second < 12; second++) {
+      runForSeconds(1);
+      saveRecords(new RecordList().add(KEY, 1000 + second, new byte[1]));
+    }
     List<SimulatedNode> readNodes = new ArrayList<>();
     cluster
         .getListeners()
@@ -74,7 +78,7 @@ class RouteChoiceTest extends RawRecordFixture {
 
     RecordList records = callRouter(() -> client.router().read(new RecordList().addKey(KEY)));
 
-    assertThat(records.getSequence(0)).isEqualTo(149);
+    assertThat(records.getSequence(0)).isEqualTo(1011);
     assertThat(readNodes).hasSize(ReplicaSet.QUORUM_SIZE).doesNotContain(pausedNode);
   }
 
