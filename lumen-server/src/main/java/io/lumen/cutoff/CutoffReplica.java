@@ -30,6 +30,9 @@ public final class CutoffReplica {
   /** No writer's time is further ahead of a home's clock. */
   private static final long MAX_LEAD_SECONDS = 120;
 
+  /** A transfer waits for each page, so a node with few replica sets runs several for each. */
+  private static final int MAX_TRANSFER_PARTITIONS = 3000;
+
   private final NodeContext context;
   private final VotingState voting;
   private final IntSupplier liveCopiedEpoch;
@@ -150,8 +153,8 @@ public final class CutoffReplica {
       Transfer.Kind kind,
       BitSet partitions,
       boolean isRequired) {
-    if (!partitions.isEmpty()) {
-      transfers.add(new Transfer(environment, local, set, kind, partitions, isRequired));
+    for (BitSet part : PartitionSets.split(partitions, MAX_TRANSFER_PARTITIONS)) {
+      transfers.add(new Transfer(environment, local, set, kind, part, isRequired));
     }
   }
 

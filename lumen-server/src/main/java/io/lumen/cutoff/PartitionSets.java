@@ -4,6 +4,7 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.PartitionRange;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -42,6 +43,19 @@ final class PartitionSets {
     var result = new BitSet();
     partitions.stream().filter(predicate).forEach(result::set);
     return result;
+  }
+
+  /** Returns non-empty parts of up to {@code maxSize} partitions. */
+  static List<BitSet> split(BitSet partitions, int maxSize) {
+    List<BitSet> parts = new ArrayList<>();
+    int[] members = partitions.stream().toArray();
+    for (int index = 0; index < members.length; index++) {
+      if (index % maxSize == 0) {
+        parts.add(new BitSet());
+      }
+      parts.getLast().set(members[index]);
+    }
+    return parts;
   }
 
   /** Returns the first position after {@code from} whose membership differs, or the end. */
