@@ -141,6 +141,10 @@ with 20,000 writes/s in every variant. From second 15 to 27:
 | Relayed | 13,700; 10,000 | 43,880; 88,295 |
 | An interval of 60 ms | 8,100 | 120,793 |
 
+At 8,000 writes/s, and from second 30 on, they still failed: 34,933 and 18,124 paced, and 16,455 relayed. The generator's own progress lines stopped
+for most of a phase, so its JVM is the probable limit, as in [this open bug](../bugs/overload/new-clients-collapse.md). 358eb0c was not run in this setup.
+Check that one load machine sustains its 25 clients before the phases with 1,000.
+
 The run that decides needs 300 one-core servers and 40 four-core load machines, for 8 minutes after the start. Copy the unpacked build and the
 credentials to each machine. The nodes keep their column links in all phases, and only the clients change.
 

@@ -85,6 +85,7 @@ Seven CPUs, a round trip of 2 ms, the log in memory, one run each. The figures a
 |---|---|---|---|
 | 358eb0c | 19; 10 | 24; 44 | 23; 12 |
 | Rebuilt, avoiding a home for 1 to 2 times its outage | 15; 9 | 26; 34 | 18; 25 |
+| **Shipped:** for 15 to 30 s if it missed copies | 16; 9 | **19; 12** | **19; 13** |
 
 **The 200 ms of separate machines did not appear**, and neither in the simulator. Two findings:
 
