@@ -28,7 +28,7 @@ enum CellEncoding {
 
   /** Throws {@link IllegalArgumentException} if the label is unknown. */
   static CellEncoding parse(String label, Column column) {
-    return switch (Row.trim(label).toLowerCase(Locale.ROOT)) {
+    return switch (Row.trimEnds(label).toLowerCase(Locale.ROOT)) {
       case "", "text" -> TEXT;
       case "apostrophe" -> APOSTROPHE;
       case "base64" -> BASE64;
@@ -101,12 +101,21 @@ enum CellEncoding {
     }
 
     byte[] bytes = text.getBytes(UTF_8);
-    if (!new String(bytes, UTF_8).equals(text)) {
+    if (hasSurrogate(text) && !new String(bytes, UTF_8).equals(text)) {
       throw new IllegalArgumentException(
           "%s is not valid text in the file's character set; save the file as UTF-8, or use"
                   .formatted(column.label)
               + " --charset, such as --charset windows-1252");
     }
     return bytes;
+  }
+
+  private static boolean hasSurrogate(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

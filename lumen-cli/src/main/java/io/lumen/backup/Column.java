@@ -1,5 +1,8 @@
 package io.lumen.backup;
 
+import java.util.Map;
+import java.util.Arrays;
+import java.util.stream.Collectors;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,8 @@ enum Column {
 
   private static final Column[] ALL = values();
   static final int COUNT = ALL.length;
+  private static final Map<String, Column> COLUMNS_BY_LABEL =
+      Arrays.stream(ALL).collect(Collectors.toMap(column -> column.label, column -> column));
 
   final String label = name().toLowerCase(Locale.ROOT);
 
@@ -29,6 +34,10 @@ enum Column {
    * a space or a hyphen for an underscore.
    */
   static @Nullable Column find(String text) {
+    Column exactMatch = COLUMNS_BY_LABEL.get(text);
+    if (exactMatch != null) {
+      return exactMatch;
+    }
     String name = Row.trim(text).replace(' ', '_').replace('-', '_');
     for (Column column : ALL) {
       if (column.label.equalsIgnoreCase(name)) {

@@ -129,7 +129,7 @@ public record ColumnMapping(
   }
 
   static void checkNotRounded(String selector, String cell) {
-    if (ROUNDED_NUMBER.matcher(Row.trim(cell)).matches()) {
+    if (ROUNDED_NUMBER.matcher(Row.trimEnds(cell)).matches()) {
       throw new IllegalArgumentException(
           "key column %s is %s, a number that a spreadsheet has rounded; use the original file"
               .formatted(selector, Row.quote(cell)));
@@ -137,6 +137,9 @@ public record ColumnMapping(
   }
 
   static String removeTextFormula(String cell) {
+    if (!cell.startsWith("=")) {
+      return cell;
+    }
     Matcher matcher = TEXT_FORMULA.matcher(cell);
     return matcher.matches() ? matcher.group(1) : cell;
   }

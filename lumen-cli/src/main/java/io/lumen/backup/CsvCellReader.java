@@ -110,18 +110,20 @@ final class CsvCellReader {
         return null;
       }
       List<String> cells = readCells();
-      if (!cells.stream().allMatch(cell -> Row.trim(cell).isEmpty())) {
-        return cells;
-      }
+      for (String cell : cells) {
+ if (!Row.trimEnds(cell).isEmpty()) {
+ return cells;
+}
+}
     }
   }
 
   private List<String> readCells() throws IOException {
-    List<String> cells = new ArrayList<>();
+    List<String> cells = new ArrayList<>(Column.COUNT);
     long charCount = 0;
-    while (parser.nextToken() == JsonToken.VALUE_STRING) {
-      cells.add(parser.getText());
-      charCount += cells.getLast().length();
+    for (String cell = parser.nextTextValue(); cell != null; cell = parser.nextTextValue()) {
+      cells.add(cell);
+      charCount += cell.length();
       if (cells.size() > MAX_COLUMNS || charCount > 4 * FileFormat.MAX_CELL_CHARS) {
         throw new IllegalArgumentException(
             "the row is too long: cellCount=%d, charCount=%d".formatted(cells.size(), charCount));

@@ -23,6 +23,7 @@ final class CsvRowParser implements RowParser {
   /** What each cell of a row holds; null for a column that is not ours. */
   private @Nullable Column[] columns;
 
+  private int sequenceIndex;
   private int exportHeaderCount;
 
   CsvRowParser(BufferedReader reader, Consumer<String> notices) throws IOException {
@@ -33,7 +34,7 @@ final class CsvRowParser implements RowParser {
           "The header is on line %d; the lines above it are skipped."
               .formatted(skippedLineCount + 1));
     }
-    columns = findColumns(header.labels());
+    setHeader(header.labels());
     cellReader = new CsvCellReader(reader, header.delimiter(), skippedLineCount, header.labels());
   }
 
@@ -81,16 +82,20 @@ final class CsvRowParser implements RowParser {
       }
       // The first header is read here too.
       cellReader.checkPadding(cells);
-      columns = findColumns(cells);
+      setHeader(cells);
       exportHeaderCount += hasHeaderColumn(Column.LUMEN_EXPORT) ? 1 : 0;
     }
     return null;
   }
 
   private boolean isHeader(List<String> cells) {
-    int sequenceIndex = Arrays.asList(columns).indexOf(Column.SEQUENCE);
     return (sequenceIndex >= cells.size() || !Row.isVersion(cells.get(sequenceIndex)))
         && namesRequiredColumns(cells);
+  }
+
+  private void setHeader(List<String> labels) {
+    columns = findColumns(labels);
+    sequenceIndex = Arrays.asList(columns).indexOf(Column.SEQUENCE);
   }
 
   private static boolean namesRequiredColumns(List<String> labels) {

@@ -41,7 +41,7 @@ public record ReadingParser(
   /** Remembers whether the last character that was read ends a line. */
   private static final class LineEndReader extends FilterReader {
     boolean isAtLineEnd;
-    boolean isEmpty = true;
+    long totalCharCount;
 
     LineEndReader(Reader source) {
       super(source);
@@ -53,7 +53,7 @@ public record ReadingParser(
       if (charCount > 0) {
         char lastChar = buffer[offset + charCount - 1];
         isAtLineEnd = lastChar == '\n' || lastChar == '\r';
-        isEmpty = false;
+        totalCharCount += charCount;
       }
       return charCount;
     }
@@ -75,11 +75,12 @@ public record ReadingParser(
     var totalsFilter = new TotalsRowFilter();
     boolean isPlainCsv =
         mapping == null && format == FileFormat.CSV && !rows.hasHeaderColumn(Column.KEY_ENCODING);
+    var prefetcher = new RowPrefetcher(rows, () -> source.totalCharCount);
     long lineNumber = 1;
     try {
-      for (Row next = readRow(rows); next != null; ) {
+      for (Row next = readRow(prefetcher, rows); next != null; ) {
         Row row = next;
-        next = readRow(rows);
+        next = readRow(prefetcher, rows);
         lineNumber = row.lineNumber;
         if (next == null && !source.isAtLineEnd) {
           truncationCheck.checkUnterminatedRow(row);
@@ -99,7 +100,7 @@ public record ReadingParser(
           consumer.accept(record, lineNumber);
         }
       }
-      if (source.isEmpty) {
+      if (source.totalCharCount == 0) {
         throw new IllegalArgumentException("the file is truncated: it has 0 bytes");
       }
       truncationCheck.checkTotals(rows.getExportHeaderCount());
@@ -123,9 +124,9 @@ public record ReadingParser(
     }
   }
 
-  private @Nullable Row readRow(RowParser rows) throws IOException {
+  private @Nullable Row readRow(RowPrefetcher prefetcher, RowParser rows) throws IOException {
     try {
-      return rows.readRow();
+      return prefetcher.readRow();
     } catch (IllegalArgumentException | JsonProcessingException e) {
       throw createFailure(rows.getLineNumber(), e);
     }

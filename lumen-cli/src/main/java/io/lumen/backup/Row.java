@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Row {
   private static final int MAX_QUOTED_CHARS = 40;
 
-  /** A spreadsheet or data frame may write a whole number as 42.0; an export may write '42. */
-  private static final Pattern SEQUENCE = Pattern.compile("'?0*([0-9]{1,19})(\\.0)?");
+  private static final int MAX_SEQUENCE_DIGITS = 19;
 
   /** What precedes the sequence in GENERATION:SEQUENCE. */
   private static final Pattern GENERATION_PREFIX = Pattern.compile("'?[0-9]{1,13}:(?=[0-9])");
@@ -37,6 +36,18 @@ final class Row {
     return text.replace('\u00A0', ' ').replace('\uFEFF', ' ').strip();
   }
 
+  /** A faster {@link #trim}, which may keep the no-break spaces within {@code text}. */
+  static String trimEnds(String text) {
+    return text.isEmpty()
+            || (isVisibleAscii(text.charAt(0)) && isVisibleAscii(text.charAt(text.length() - 1)))
+        ? text
+        : trim(text);
+  }
+
+  private static boolean isVisibleAscii(char character) {
+    return character > ' ' && character <= '~';
+  }
+
   /** Returns the start of a cell for an error message, without control characters. */
   static String quote(String text) {
     String start =
@@ -51,7 +62,7 @@ final class Row {
   /** Returns an empty string for a missing cell. */
   String getTrimmedCell(Column column) {
     String cell = findCell(column);
-    return cell == null ? "" : trim(cell);
+    return cell == null ? "" : trimEnds(cell);
   }
 
   void setCell(Column column, String text) {
@@ -91,10 +102,29 @@ final class Row {
     return encoding.decode(getRequiredCell(column), column);
   }
 
-  /** Returns the sequence in {@code cell}, or a negative number if it is malformed. */
+  /**
+   * Returns the sequence in {@code cell}, or a negative number if it is malformed. A spreadsheet or
+   * data frame may write a whole number as 42.0; an export may write '42.
+   */
   static long findSequence(String cell) {
-    Matcher matcher = SEQUENCE.matcher(trim(cell));
-    return matcher.matches() ? Long.parseUnsignedLong(matcher.group(1)) : -1;
+    String text = trimEnds(cell);
+    int start = text.startsWith("'") ? 1 : 0;
+    int end = text.length() - (text.endsWith(".0") ? 2 : 0);
+    while (start < end - 1 && text.charAt(start) == '0') {
+      start++;
+    }
+    if (start >= end || end - start > MAX_SEQUENCE_DIGITS) {
+      return -1;
+    }
+    long sequence = 0;
+    for (int index = start; index < end; index++) {
+      int digit = text.charAt(index) - '0';
+      if (digit < 0 || digit > 9) {
+        return -1;
+      }
+      sequence = 10 * sequence + digit;
+    }
+    return sequence;
   }
 
   /** Returns whether {@code cell} is SEQUENCE or GENERATION:SEQUENCE. */

@@ -38,7 +38,7 @@ final class TruncationCheck {
       return;
     }
     isExport = true;
-    String mark = Row.trim(cell);
+    String mark = Row.trimEnds(cell);
     switch (mark) {
       case "" -> {}
       case ExportTotals.START_MARK -> startMarkCount++;
