@@ -69,7 +69,6 @@ final class ReplicaSetComparison {
   }
 
   private final HomeQueries queries;
-  private final ReplicaSet replicaSet;
   private final List<Member> homes;
   private final Duration settleTime;
   private final KeyedHash keyedHash;
@@ -84,7 +83,6 @@ final class ReplicaSetComparison {
       HomeQueries queries, ReplicaSet replicaSet, Duration settleTime, KeyedHash keyedHash) {
     this.keyedHash = keyedHash;
     this.queries = queries;
-    this.replicaSet = replicaSet;
     this.settleTime = settleTime;
     // A new home of a ring change in progress is still copying.
     homes = replicaSet.homes().subList(0, Ring.RACK_COUNT);
@@ -98,8 +96,9 @@ final class ReplicaSetComparison {
     return isComplete;
   }
 
-  void compareHomes() throws InterruptedException {
-    for (PartitionRange range : replicaSet.ranges()) {
+  /** {@code ranges} belong to the replica set. */
+  void compareHomes(List<PartitionRange> ranges) throws InterruptedException {
+    for (PartitionRange range : ranges) {
       compareKeyedDigests(new Interval(range.getStartPosition(), range.getEndPosition()));
     }
     resolveSuspects();

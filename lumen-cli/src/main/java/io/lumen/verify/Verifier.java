@@ -1,5 +1,6 @@
 package io.lumen.verify;
 
+import io.lumen.ring.PartitionRange;
 import io.lumen.client.AdminClient;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.ring.Member;
@@ -21,10 +22,16 @@ import java.util.stream.Gatherers;
 
 /** Compares the replicas of a whole cluster. It only reads, and none of its reads repairs. */
 public final class Verifier {
-  private static final int CONCURRENT_SET_COUNT = 16;
+  private static final int CONCURRENT_PART_COUNT = 16;
+
+  /** A reply waits for a commit, so a home needs several requests to stay busy. */
+  private static final int MIN_PART_COUNT = 8;
+
   private static final int MAX_EXAMPLES = 100;
   private static final int MAX_ATTEMPTS = 3;
   private static final long REPORT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record Part(ReplicaSet replicaSet, List<PartitionRange> ranges) {}
 
   private final AdminClient admin;
   private final Duration settleTime;
@@ -57,20 +64,20 @@ public final class Verifier {
   private Verification compareReplicas(Topology topology) {
     var queries =
         new HomeQueries((home, type, body) -> admin.callMember(topology, home, type, body));
-    List<ReplicaSet> replicaSets = topology.ring().getReplicaSets();
+    List<Part> parts = splitReplicaSets(topology.ring().getReplicaSets());
     KeyedHash keyedHash = KeyedHash.create(new SecureRandom());
     Iterator<ReplicaSetComparison> comparisons =
-        replicaSets.stream()
+        parts.stream()
             .gather(
                 Gatherers.mapConcurrent(
-                    CONCURRENT_SET_COUNT, set -> compareSet(queries, set, keyedHash)))
+                    CONCURRENT_PART_COUNT, part -> comparePart(queries, part, keyedHash)))
             .iterator();
     long keyCount = 0;
     SortedSet<Integer> partitions = new TreeSet<>();
     List<Difference> examples = new ArrayList<>();
     boolean isComplete = true;
     long reportNanos = System.nanoTime();
-    for (int setCount = 1; comparisons.hasNext(); setCount++) {
+    for (int partCount = 1; comparisons.hasNext(); partCount++) {
       ReplicaSetComparison comparison = comparisons.next();
       List<Difference> differences = comparison.getDifferences();
       keyCount += differences.size();
@@ -79,7 +86,7 @@ public final class Verifier {
       isComplete &= comparison.isComplete();
       if (System.nanoTime() - reportNanos > REPORT_INTERVAL_NANOS) {
         reportNanos = System.nanoTime();
-        progress.accept("compared %d of %d replica sets".formatted(setCount, replicaSets.size()));
+        progress.accept("compared %d of %d parts of the ring".formatted(partCount, parts.size()));
       }
     }
     Map<Member, String> failures =
@@ -89,11 +96,24 @@ public final class Verifier {
         topology.ring().getEpoch(), keyCount, partitions, examples, failures, isComplete);
   }
 
-  private ReplicaSetComparison compareSet(
-      HomeQueries queries, ReplicaSet replicaSet, KeyedHash keyedHash) {
-    var comparison = new ReplicaSetComparison(queries, replicaSet, settleTime, keyedHash);
+  private static List<Part> splitReplicaSets(List<ReplicaSet> replicaSets) {
+    int partsPerSet = Math.ceilDiv(MIN_PART_COUNT, replicaSets.size());
+    List<Part> parts = new ArrayList<>();
+    for (ReplicaSet set : replicaSets) {
+      List<PartitionRange> ranges =
+          set.ranges().stream().flatMap(range -> range.split(partsPerSet).stream()).toList();
+      ranges.stream()
+          .gather(Gatherers.windowFixed(Math.ceilDiv(ranges.size(), partsPerSet)))
+          .forEach(partRanges -> parts.add(new Part(set, partRanges)));
+    }
+    return parts;
+  }
+
+  private ReplicaSetComparison comparePart(
+      HomeQueries queries, Part part, KeyedHash keyedHash) {
+    var comparison = new ReplicaSetComparison(queries, part.replicaSet(), settleTime, keyedHash);
     try {
-      comparison.compareHomes();
+      comparison.compareHomes(part.ranges());
       return comparison;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

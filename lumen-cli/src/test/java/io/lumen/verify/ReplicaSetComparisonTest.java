@@ -139,7 +139,7 @@ class ReplicaSetComparisonTest {
         List.of(new PartitionRange(0, 0), new PartitionRange(1, Partitions.COUNT - 1));
     var replicaSet = new ReplicaSet(0, MEMBERS, ReplicaSet.OLD_HOME_MASK, new Fence(1, 1), ranges);
     var comparison = new ReplicaSetComparison(queries, replicaSet, settleTime, keyedHash);
-    comparison.compareHomes();
+    comparison.compareHomes(ranges);
     return comparison;
   }
 

@@ -25,6 +25,14 @@ public record PartitionRange(int first, int last) {
     return last - first + 1;
   }
 
+  /** Returns at most {@code partCount} ranges that cover this one, in order. */
+  public List<PartitionRange> split(int partCount) {
+    int size = (getSize() + partCount - 1) / partCount;
+    return Stream.iterate(first, start -> start <= last, start -> start + size)
+        .map(start -> new PartitionRange(start, Math.min(last, start + size - 1)))
+        .toList();
+  }
+
   public long getStartPosition() {
     return Positions.getStart(first);
   }

@@ -75,6 +75,10 @@ public final class RepairSource {
    * scanned, and the digests of that part's children.
    */
   public void handleGetKeyedDigests(Call call, Frame frame) {
+    steps.handleFrame(frame, it -> answerKeyedDigests(call, it), _ -> call.connection().close());
+  }
+
+  private void answerKeyedDigests(Call call, Frame frame) {
     var source = new ByteSource(frame.body());
     KeyedHash hash = KeyedHash.decode(source);
     long from = source.getLong();
