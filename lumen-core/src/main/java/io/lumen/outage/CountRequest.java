@@ -1,6 +1,5 @@
 package io.lumen.outage;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.LumenException;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * query: a home of the partition that its encoding hashes to.
  */
 public final class CountRequest {
-  private static final long MIN_POLL_NANOS = MILLISECONDS.toNanos(5);
+  private static final long MIN_POLL_NANOS = SharedCounts.START_DELAY_NANOS * 3 / 4;
 
   /** Polling adds at most this part to the time of a count. */
   private static final int POLL_DELAY_DIVISOR = 20;

@@ -1,5 +1,6 @@
 package io.lumen.outage;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lumen.client.LumenException;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
@@ -21,6 +22,9 @@ import java.util.Map;
 public final class SharedCounts {
   /** The ticket of a first request. */
   public static final long NO_TICKET = Long.MAX_VALUE;
+
+  /** A pass begins this long after its first request, so that simultaneous viewers share it. */
+  static final long START_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
   private static final int MAX_QUERY_COUNT = 8;
 
@@ -69,7 +73,7 @@ public final class SharedCounts {
         && !isOlderThanTicket(entry.resultPassNumber, ticket)) {
       return entry.result.duplicate().order(ByteOrder.LITTLE_ENDIAN);
     } else if (entry != null && !entry.isRunning) {
-      startPass(entry, query);
+      schedulePass(entry, query);
     }
     return createReply(State.PENDING).putLong(ticket).toBuffer();
   }
@@ -89,10 +93,14 @@ public final class SharedCounts {
     return entries.size() < MAX_QUERY_COUNT;
   }
 
+  private void schedulePass(Entry entry, SilentQuery query) {
+    entry.isRunning = true;
+    router.getEnvironment().scheduler().schedule(START_DELAY_NANOS, () -> startPass(entry, query));
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // The entry takes any failure.
   private void startPass(Entry entry, SilentQuery query) {
     long passNumber = ++passCount;
-    entry.isRunning = true;
     CountingPass.countKeys(router, query)
         .whenComplete(
             (counts, failure) -> {

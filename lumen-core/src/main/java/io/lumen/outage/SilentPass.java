@@ -67,18 +67,11 @@ final class SilentPass {
     List<CompletableFuture<Void>> lanes = new ArrayList<>();
     for (ReplicaSet set : ring.getReplicaSets()) {
       var ranges = new ArrayDeque<PartitionRange>();
-      set.ranges().forEach(range -> splitRange(range, ranges));
+      set.ranges().forEach(range -> ranges.addAll(range.split(LANES_PER_SET)));
       lanes.add(runLanes(ranges, LANES_PER_SET, this::summarizeRange));
     }
     CompletableFuture.allOf(lanes.toArray(CompletableFuture[]::new)).thenAccept(result::complete);
     return result;
-  }
-
-  private static void splitRange(PartitionRange range, Queue<PartitionRange> parts) {
-    int size = (range.getSize() + LANES_PER_SET - 1) / LANES_PER_SET;
-    for (int first = range.first(); first <= range.last(); first += size) {
-      parts.add(new PartitionRange(first, Math.min(range.last(), first + size - 1)));
-    }
   }
 
   private CompletableFuture<Void> runLanes(

@@ -32,11 +32,4 @@ public record SilentQuery(SilenceFilter filter, int prefixLength) {
   public ByteSink encode(ByteSink sink) {
     return filter.encode(sink).putShort(prefixLength);
   }
-
-  /** Returns a view of the prefix of a record's key. */
-  ByteBuffer slicePrefix(ByteBuffer buffer, int offset) {
-    return buffer.slice(
-        offset + Records.HEADER_BYTES,
-        Math.min(prefixLength, Records.getKeyLength(buffer, offset)));
-  }
 }

@@ -18,38 +18,28 @@ public final class SummaryEncoder {
   /** The entry count of a partition whose prefixes did not fit, so that it must be listed. */
   static final int UNCOUNTED = -1;
 
-  private static final int MAX_PREFIX_COUNT = 8 << 10;
   private static final int TARGET_BYTES = 256 << 10;
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
-  private final SilentQuery query;
   private final ByteSink sections = new ByteSink();
-  private final Map<ByteBuffer, Prefix> prefixes = new HashMap<>();
+  private final PrefixTable prefixes;
+
+  /** For each prefix ID, its index in the reply plus 1, or 0 before it is encoded. */
+  private final char[] replyIndexes = new char[PrefixTable.CAPACITY];
+
   private int encodedPrefixCount;
 
   // The state of the current partition.
-  private final List<Prefix> countedPrefixes = new ArrayList<>();
+  private final char[] countedIds = new char[PrefixTable.CAPACITY];
+  private final int[] countsById = new int[PrefixTable.CAPACITY];
+  private int countedIdCount;
   private long versionDigest;
   private long keyDigest;
   private boolean hasVersion;
   private boolean isUncounted;
 
-  private static final class Prefix {
-    final byte[] bytes;
-
-    /** Its position among the prefixes of the reply, or -1 before it is encoded. */
-    int index = -1;
-
-    int count;
-
-    Prefix(ByteBuffer view) {
-      bytes = new byte[view.remaining()];
-      view.get(0, bytes);
-    }
-  }
-
   public SummaryEncoder(SilentQuery query) {
-    this.query = query;
+    prefixes = new PrefixTable(query.prefixLength());
   }
 
   /** Adds a silent version or a tombstone of the current partition. */
@@ -65,22 +55,15 @@ public final class SummaryEncoder {
             Records.getValueHash(buffer, offset));
     if (!isTombstone) {
       keyDigest += keyHash;
-      countPrefix(query.slicePrefix(buffer, offset));
+      countPrefix(prefixes.findOrAddPrefix(buffer, offset));
     }
   }
 
-  private void countPrefix(ByteBuffer view) {
-    Prefix prefix = prefixes.get(view);
-    if (prefix == null) {
-      if (prefixes.size() == MAX_PREFIX_COUNT) {
-        isUncounted = true;
-        return;
-      }
-      prefix = new Prefix(view);
-      prefixes.put(ByteBuffer.wrap(prefix.bytes), prefix);
-    }
-    if (prefix.count++ == 0) {
-      countedPrefixes.add(prefix);
+  private void countPrefix(int id) {
+    if (id == PrefixTable.NO_ID) {
+      isUncounted = true;
+    } else if (countsById[id]++ == 0) {
+      countedIds[countedIdCount++] = (char) id;
     }
   }
 
@@ -89,33 +72,33 @@ public final class SummaryEncoder {
       return;
     }
     sections.putShort(partition).putLong(versionDigest).putLong(keyDigest);
-    sections.putInt(isUncounted ? UNCOUNTED : countedPrefixes.size());
-    for (Prefix prefix : countedPrefixes) {
+    sections.putInt(isUncounted ? UNCOUNTED : countedIdCount);
+    for (int index = 0; index < countedIdCount; index++) {
       if (!isUncounted) {
-        encodeEntry(prefix);
+        encodeEntry(countedIds[index]);
       }
-      prefix.count = 0;
+      countsById[countedIds[index]] = 0;
     }
-    countedPrefixes.clear();
+    countedIdCount = 0;
     versionDigest = 0;
     keyDigest = 0;
     hasVersion = false;
     isUncounted = false;
   }
 
-  private void encodeEntry(Prefix prefix) {
-    if (prefix.index < 0) {
-      prefix.index = encodedPrefixCount++;
-      sections.putShort(prefix.index).putBytes(prefix.bytes);
+  private void encodeEntry(int id) {
+    if (replyIndexes[id] == 0) {
+      sections.putShort(encodedPrefixCount).putBytes(prefixes.getPrefix(id));
+      replyIndexes[id] = (char) ++encodedPrefixCount;
     } else {
-      sections.putShort(prefix.index);
+      sections.putShort(replyIndexes[id] - 1);
     }
-    sections.putInt(prefix.count);
+    sections.putInt(countsById[id]);
   }
 
   /** Returns whether the reply should end with the current partition. */
   public boolean isFull() {
-    return sections.getSize() >= TARGET_BYTES || prefixes.size() >= MAX_PREFIX_COUNT / 2;
+    return sections.getSize() >= TARGET_BYTES || prefixes.getSize() >= PrefixTable.CAPACITY / 2;
   }
 
   public ByteBuffer getSections() {

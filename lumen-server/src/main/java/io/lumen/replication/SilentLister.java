@@ -14,7 +14,6 @@ import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Positions;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.Status;
 import io.lumen.storage.RecordVisitor;
@@ -33,22 +32,28 @@ import java.util.ArrayDeque;
  */
 public final class SilentLister {
   /** A node with live traffic spreads a listing of its whole table over this time, if it can. */
-  private static final long TABLE_PASS_NANOS = MILLISECONDS.toNanos(600);
+  private static final long TABLE_PASS_NANOS = MILLISECONDS.toNanos(400);
 
   /** The listings that one client keeps in flight at a node. Further ones raise the pace. */
   private static final int LISTINGS_PER_CLIENT = 2;
 
   private static final int STEPS_PER_PASS = 512;
   private static final int MIN_STEP_RECORDS = 512;
-  private static final int MAX_STEP_RECORDS = 8 << 10;
+
+  /** The cost of a step, in headers read. It takes about 0.8 ms. */
+  private static final int MAX_STEP_COST = 32 << 10;
+
+  /** The further cost of a record that is silent or a tombstone, without its pattern. */
+  private static final int MATCH_COST = 4;
+
   private static final long MIN_STEP_DELAY_NANOS = MICROSECONDS.toNanos(100);
   private static final long MAX_STEP_DELAY_NANOS = MILLISECONDS.toNanos(4);
   private static final int MAX_STEPS_PER_LISTING = 32;
   private static final int MAX_LISTED_RECORDS = 4096;
   private static final int MAX_WAITING_LISTINGS = 256;
 
-  /** Matching a key against this many bytes of a pattern costs as much as reading its header. */
-  private static final int PATTERN_BYTES_PER_RECORD = 16;
+  /** Matching a key against this many bytes of a pattern adds {@link #MATCH_COST} again. */
+  private static final int PATTERN_BYTES_PER_MATCH = 16;
 
   private final NodeContext context;
   private final ListingAdmission admission;
@@ -113,7 +118,8 @@ public final class SilentLister {
 
     private long requiredCommit;
     private int stepCount;
-    private int stepRecordCount;
+    private long stepRecordCount;
+    private long stepMatchCount;
 
     Listing(Call call, Frame request) {
       this.call = call;
@@ -144,12 +150,7 @@ public final class SilentLister {
         call.replyPaced(status);
         return true;
       }
-      int maxRecords =
-          MAX_STEP_RECORDS / (1 + filter.getPatternLength() / PATTERN_BYTES_PER_RECORD);
-      stepRecordCount = 0;
-      long start = end;
-      end = findStepEnd(start, maxRecords);
-      visitPartitions(start, end);
+      runScanStep();
       boolean isComplete =
           end == to
               || ((++stepCount >= MAX_STEPS_PER_LISTING || reply.isFull()) && reply.canEndAt(end));
@@ -161,16 +162,33 @@ public final class SilentLister {
       return isComplete;
     }
 
-    private void visitPartitions(long start, long stepEnd) {
-      for (long position = start; position < stepEnd; ) {
-        int partition = Positions.getPartition(position);
+    /** Ends within a partition only if that is too large, because such an end takes a sort. */
+    private void runScanStep() {
+      int matchCost = MATCH_COST * (1 + filter.getPatternLength() / PATTERN_BYTES_PER_MATCH);
+      int maxPartRecords = MAX_STEP_COST / matchCost;
+      long targetRecords =
+          Math.max(MIN_STEP_RECORDS, context.store.getRecordCount() / STEPS_PER_PASS);
+      stepRecordCount = 0;
+      stepMatchCount = 0;
+      do {
+        int partition = Positions.getPartition(end);
         long partitionEnd = Positions.getStart(partition + 1);
-        context.store.visit(position, Math.min(partitionEnd, stepEnd), this);
-        if (partitionEnd <= stepEnd) {
+        long partEnd = Math.min(to, partitionEnd);
+        long recordCount = context.store.countRecords(end, partEnd);
+        if (recordCount > maxPartRecords) {
+          partEnd = context.store.limitInterval(end, partEnd, maxPartRecords, Integer.MAX_VALUE);
+          recordCount = maxPartRecords;
+        }
+        context.store.visitSilent(end, partEnd, cutoff, this);
+        if (partEnd == partitionEnd) {
           reply.endPartition(partition);
         }
-        position = partitionEnd;
-      }
+        stepRecordCount += recordCount;
+        end = partEnd;
+      } while (end < to
+          && !reply.isFull()
+          && stepRecordCount < targetRecords
+          && stepRecordCount + stepMatchCount * matchCost < MAX_STEP_COST);
     }
 
     private Status checkRequest() {
@@ -180,37 +198,13 @@ public final class SilentLister {
           : status;
     }
 
-    /** Prefers the end of a partition, because an end within one takes a sort to find. */
-    private long findStepEnd(long start, int maxRecords) {
-      long targetRecords =
-          Math.max(MIN_STEP_RECORDS, context.store.getRecordCount() / STEPS_PER_PASS);
-      long stepEnd = start;
-      for (long recordCount = 0; stepEnd < to && recordCount < targetRecords; ) {
-        long partitionEnd = Math.min(to, Positions.getStart(Positions.getPartition(stepEnd) + 1));
-        recordCount += context.store.countRecords(stepEnd, partitionEnd);
-        if (recordCount > maxRecords) {
-          break;
-        }
-        stepEnd = partitionEnd;
-      }
-      return stepEnd > start
-          ? stepEnd
-          : context.store.limitInterval(start, to, maxRecords, Integer.MAX_VALUE);
-    }
-
     @Override
     public void visit(ByteBuffer buffer, int offset, long commit) {
-      stepRecordCount++;
-      if ((Records.getReceiveTime(buffer, offset) <= cutoff || mayHideSilentVersion(buffer, offset))
-          && filter.matchesKey(buffer, offset)) {
+      stepMatchCount++;
+      if (filter.matchesKey(buffer, offset)) {
         reply.addVersion(buffer, offset);
         requireCommit(commit);
       }
-    }
-
-    /** A delete that timed out on this home alone leaves the reading on another. */
-    private static boolean mayHideSilentVersion(ByteBuffer buffer, int offset) {
-      return Records.isTombstone(buffer, offset);
     }
 
     private void requireCommit(long commit) {

@@ -30,9 +30,6 @@ final class IntervalQueries {
     }
   }
 
-  /** Covers the header and the key of a typical record. */
-  private static final int HEADER_PREFETCH_BYTES = 48;
-
   /** 4 MiB of index, which takes about half a millisecond. */
   private static final int MAX_CHANGE_SCAN_SLOTS = 1 << 18;
 
@@ -118,6 +115,19 @@ final class IntervalQueries {
 
   void visit(long from, long to, long openCommit, RecordVisitor visitor) {
     visitInterval(from, to, createSlotVisitor(openCommit, visitor));
+  }
+
+  /** See {@link RecordStore#visitSilent}. */
+  void visitSilent(long from, long to, SilenceScanner scanner, long cutoff, long openCommit, RecordVisitor visitor) {
+    ObjIntConsumer<SubTable> slotVisitor = createSlotVisitor(openCommit, visitor);
+    for (long position = table.skipEmptyPartitions(from); position < to; ) {
+      SubTable subTable = table.getSubTable(position);
+      int slotCount = collectSlots(subTable, from, to);
+      slotQuery = null;
+      int matchCount = scanner.filterSlots(subTable, slots, slotCount, cutoff);
+      visitSlots(subTable, matchCount, slotVisitor);
+      position = table.skipEmptyPartitions(subTable.getEnd());
+    }
   }
 
   /** See {@link RecordStore#visitChanges}. */
@@ -325,14 +335,17 @@ final class IntervalQueries {
     }
   }
 
-  /** Visits the collected slots in groups, so that the cache misses on their records overlap. */
+  /**
+   * Visits the collected slots in groups, so that the cache misses on their records overlap. Even a
+   * version needs the end of its record, where the trailer is.
+   */
   private void visitSlots(SubTable subTable, int slotCount, ObjIntConsumer<SubTable> visitor) {
     for (int start = 0; start < slotCount; start += prefetchedEntries.length) {
       int groupCount = Math.min(prefetchedEntries.length, slotCount - start);
       for (int index = 0; index < groupCount; index++) {
         prefetchedEntries[index] = subTable.getEntry(slots[start + index]);
       }
-      table.prefetchRecords(prefetchedEntries, groupCount, HEADER_PREFETCH_BYTES);
+      table.prefetchRecords(prefetchedEntries, groupCount, Prefetcher.MAX_RANGE_BYTES);
       for (int index = 0; index < groupCount; index++) {
         visitor.accept(subTable, slots[start + index]);
       }

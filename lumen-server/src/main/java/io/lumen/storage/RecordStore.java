@@ -38,6 +38,7 @@ public final class RecordStore implements AutoCloseable {
   private final KeySpaces spaces;
   private final HighestTime highestTime;
   private final IntervalQueries intervals;
+  private final SilenceScanner silenceScanner;
   private final PartitionReclaimer reclaimer;
   private final TableCompactor compactor;
   private final MetadataTable metadata = new MetadataTable();
@@ -74,6 +75,7 @@ public final class RecordStore implements AutoCloseable {
     table = new RecordTable(allocator);
     tables = new SpaceTables(table, allocator);
     intervals = new IntervalQueries(table);
+    silenceScanner = new SilenceScanner(allocator);
     reclaimer = new PartitionReclaimer(allocator, eventLoop);
     compactor = new TableCompactor(tables, allocator, reclaimer, memoryLimitBytes, eventLoop);
     LogRecovery recovery;
@@ -467,6 +469,11 @@ public final class RecordStore implements AutoCloseable {
   /** Visits the records of the interval, in no particular order. */
   public void visit(long from, long to, RecordVisitor visitor) {
     intervals.visit(from, to, log.getOpenCommit(), visitor);
+  }
+
+  /** The same for only the tombstones, and the records with a time at or before {@code cutoff}. */
+  public void visitSilent(long from, long to, long cutoff, RecordVisitor visitor) {
+    intervals.visitSilent(from, to, silenceScanner, cutoff, log.getOpenCommit(), visitor);
   }
 
   /**

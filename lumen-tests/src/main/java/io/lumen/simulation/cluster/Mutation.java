@@ -81,7 +81,7 @@ public enum Mutation {
   FEED_BEFORE_FSYNC("replication.ChangeLister$Reply", "requireCommit", null),
   FEED_IGNORES_RECOVERY("feed.FeedCursor", "isRecovered", 0),
   SILENT_WITHOUT_FINAL_FILTER("routing.SilentScan", "isSilent", 1),
-  SILENT_WITHOUT_TOMBSTONES("replication.SilentLister$Listing", "mayHideSilentVersion", 0),
+  SILENT_WITHOUT_TOMBSTONES("storage.SilenceScanner", "mayHideSilentVersion", 0),
   SILENT_BEFORE_FSYNC("replication.SilentLister$Listing", "requireCommit", null);
 
   private final String className;
