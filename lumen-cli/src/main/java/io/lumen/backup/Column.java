@@ -1,9 +1,9 @@
 package io.lumen.backup;
 
-import java.util.Map;
 import java.util.Arrays;
-import java.util.stream.Collectors;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of a CSV file and the fields of a JSON Lines file, in export order. */

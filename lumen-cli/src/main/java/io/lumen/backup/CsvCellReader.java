@@ -1,7 +1,6 @@
 package io.lumen.backup;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.BufferedReader;
@@ -111,10 +110,10 @@ final class CsvCellReader {
       }
       List<String> cells = readCells();
       for (String cell : cells) {
- if (!Row.trimEnds(cell).isEmpty()) {
- return cells;
-}
-}
+        if (!Row.trimEnds(cell).isEmpty()) {
+          return cells;
+        }
+      }
     }
   }
 

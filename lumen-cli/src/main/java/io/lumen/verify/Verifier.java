@@ -1,9 +1,9 @@
 package io.lumen.verify;
 
-import io.lumen.ring.PartitionRange;
 import io.lumen.client.AdminClient;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.routing.Topology;
 import io.lumen.verify.Verification.Difference;
@@ -109,8 +109,7 @@ public final class Verifier {
     return parts;
   }
 
-  private ReplicaSetComparison comparePart(
-      HomeQueries queries, Part part, KeyedHash keyedHash) {
+  private ReplicaSetComparison comparePart(HomeQueries queries, Part part, KeyedHash keyedHash) {
     var comparison = new ReplicaSetComparison(queries, part.replicaSet(), settleTime, keyedHash);
     try {
       comparison.compareHomes(part.ranges());

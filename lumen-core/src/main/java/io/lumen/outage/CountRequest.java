@@ -43,6 +43,7 @@ public final class CountRequest {
   private final long[] ticketsByHome;
   private int homeIndex;
   private int unansweredCount;
+  private int failedPassCount;
   private int pollNumber;
 
   private CountRequest(RouterEnvironment environment, SilentQuery query, Ring ring) {
@@ -90,18 +91,28 @@ public final class CountRequest {
     if (number != pollNumber) {
       return;
     }
-    if (reply != null && reply.status() == Status.OK) {
-      handleAnswer(new ByteSource(reply.body()));
-      unansweredCount = 0;
-      pollNumber++;
-      return;
-    }
     pollNumber++;
-    if (++unansweredCount == MAX_UNANSWERED_POLLS) {
+    if (reply != null && reply.status() == Status.OK) {
+      unansweredCount = 0;
+      handleAnswer(new ByteSource(reply.body()));
+    } else if (++unansweredCount == MAX_UNANSWERED_POLLS) {
       result.completeExceptionally(new LumenException(failure));
     } else {
-      homeIndex = (homeIndex + 1) % homes.size();
-      sendPoll();
+      pollNextHome();
+    }
+  }
+
+  private void pollNextHome() {
+    homeIndex = (homeIndex + 1) % homes.size();
+    sendPoll();
+  }
+
+  /** A node that is cut off from its peers has no quorum, but another one may. */
+  private void handleFailedPass(Outcome failure) {
+    if (++failedPassCount == homes.size()) {
+      result.completeExceptionally(new LumenException(failure));
+    } else {
+      pollNextHome();
     }
   }
 
@@ -115,8 +126,7 @@ public final class CountRequest {
             this::sendPoll);
       }
       case COUNTED -> result.complete(PrefixCounts.decode(answer));
-      case FAILED ->
-          result.completeExceptionally(new LumenException(answer.getEnum(Outcome.values())));
+      case FAILED -> handleFailedPass(answer.getEnum(Outcome.values()));
       case TOO_MANY_PREFIXES -> result.completeExceptionally(PrefixCounts.createSizeFailure());
     }
   }

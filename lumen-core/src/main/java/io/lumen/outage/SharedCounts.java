@@ -1,6 +1,7 @@
 package io.lumen.outage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.lumen.client.LumenException;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;

@@ -4,9 +4,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.ProtocolException;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
-import java.nio.ByteBuffer;
 
 /**
  * Asks for the number of silent keys, for each prefix.

@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
 
 /**
  * The silent keys of the whole cluster, as of the last refresh. A refresh lists only the partitions
- * whose keys have changed. Any number of {@link SilenceEvents} can follow one set.
+ * whose silent versions have changed. Any number of {@link SilenceEvents} can follow one set.
  */
 public final class SilentSet {
   /** How often a watch refreshes its set. */
@@ -27,17 +27,19 @@ public final class SilentSet {
    * The silent keys of one partition. They are in the order of {@link KeySort}. It is immutable,
    * and replaced when they change.
    *
-   * @param keyDigest the sum of their key hashes
+   * @param silentDigest the sum of their {@link SummaryEncoder#hashVersion}
    */
-  record Snapshot(RecordList versions, long keyDigest) {
+  record Snapshot(RecordList versions, long silentDigest) {
     static final Snapshot EMPTY = new Snapshot(new RecordList(0, 0), 0);
 
     static Snapshot create(RecordList versions) {
-      long keyDigest = 0;
+      long silentDigest = 0;
       for (int index = 0; index < versions.size(); index++) {
-        keyDigest += Records.hashKey(versions.getBuffer(), versions.getOffset(index));
+        silentDigest += SummaryEncoder.hashVersion(versions.getBuffer(), versions.getOffset(index));
       }
-      return versions.size() == 0 ? EMPTY : new Snapshot(KeySort.sortRecords(versions), keyDigest);
+      return versions.size() == 0
+          ? EMPTY
+          : new Snapshot(KeySort.sortRecords(versions), silentDigest);
     }
   }
 
@@ -82,7 +84,7 @@ public final class SilentSet {
         cutoffs[partition] = summary.getCutoff();
         boolean isCurrent =
             summary.isAgreed(partition)
-                && summary.getKeyDigest(partition) == snapshots[partition].keyDigest();
+                && summary.getSilentDigest(partition) == snapshots[partition].silentDigest();
         (isCurrent ? knownPartitions : changedPartitions).set(partition);
       }
       return changedPartitions::get;

@@ -29,7 +29,7 @@ final class SilentSummary implements IntervalQuery.Collector {
 
   /** {@code entries} has pairs of a prefix index and a count. It is null if they did not fit. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Section(long versionDigest, long keyDigest, int @Nullable [] entries) {
+  private record Section(long versionDigest, long silentDigest, int @Nullable [] entries) {
     static final Section EMPTY = new Section(0, 0, new int[0]);
   }
 
@@ -126,9 +126,9 @@ final class SilentSummary implements IntervalQuery.Collector {
         == right.getSection(partition).versionDigest();
   }
 
-  /** Returns the sum of the key hashes of an agreed partition's silent keys. */
-  long getKeyDigest(int partition) {
-    return replies.get(0).getSection(partition).keyDigest();
+  /** Returns the digest of an agreed partition's silent versions, without its tombstones. */
+  long getSilentDigest(int partition) {
+    return replies.get(0).getSection(partition).silentDigest();
   }
 
   /** Returns whether {@link #addCounts} includes the partition. */

@@ -5,10 +5,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 
 /**
  * Encodes one home's part of a {@link SilentSummary}: a section for each partition that has a
@@ -34,7 +30,7 @@ public final class SummaryEncoder {
   private final int[] countsById = new int[PrefixTable.CAPACITY];
   private int countedIdCount;
   private long versionDigest;
-  private long keyDigest;
+  private long silentDigest;
   private boolean hasVersion;
   private boolean isUncounted;
 
@@ -42,19 +38,23 @@ public final class SummaryEncoder {
     prefixes = new PrefixTable(query.prefixLength());
   }
 
+  /** Returns the contribution of a record or a version entry to a digest. It is protocol. */
+  static long hashVersion(ByteBuffer buffer, int offset) {
+    long lifeCycle =
+        Records.getGeneration(buffer, offset) << 1 | (Records.isTombstone(buffer, offset) ? 1 : 0);
+    return HASHER.hashLongLongLongToLong(
+        HASHER.hashLongLongToLong(Records.hashKey(buffer, offset), lifeCycle),
+        Records.getSequence(buffer, offset),
+        Records.getValueHash(buffer, offset));
+  }
+
   /** Adds a silent version or a tombstone of the current partition. */
   public void addVersion(ByteBuffer buffer, int offset) {
-    long keyHash = Records.hashKey(buffer, offset);
-    boolean isTombstone = Records.isTombstone(buffer, offset);
+    long hash = hashVersion(buffer, offset);
     hasVersion = true;
-    versionDigest +=
-        HASHER.hashLongLongLongToLong(
-            HASHER.hashLongLongToLong(
-                keyHash, Records.getGeneration(buffer, offset) << 1 | (isTombstone ? 1 : 0)),
-            Records.getSequence(buffer, offset),
-            Records.getValueHash(buffer, offset));
-    if (!isTombstone) {
-      keyDigest += keyHash;
+    versionDigest += hash;
+    if (!Records.isTombstone(buffer, offset)) {
+      silentDigest += hash;
       countPrefix(prefixes.findOrAddPrefix(buffer, offset));
     }
   }
@@ -71,7 +71,7 @@ public final class SummaryEncoder {
     if (!hasVersion) {
       return;
     }
-    sections.putShort(partition).putLong(versionDigest).putLong(keyDigest);
+    sections.putShort(partition).putLong(versionDigest).putLong(silentDigest);
     sections.putInt(isUncounted ? UNCOUNTED : countedIdCount);
     for (int index = 0; index < countedIdCount; index++) {
       if (!isUncounted) {
@@ -81,7 +81,7 @@ public final class SummaryEncoder {
     }
     countedIdCount = 0;
     versionDigest = 0;
-    keyDigest = 0;
+    silentDigest = 0;
     hasVersion = false;
     isUncounted = false;
   }

@@ -118,7 +118,13 @@ final class IntervalQueries {
   }
 
   /** See {@link RecordStore#visitSilent}. */
-  void visitSilent(long from, long to, SilenceScanner scanner, long cutoff, long openCommit, RecordVisitor visitor) {
+  void visitSilent(
+      long from,
+      long to,
+      SilenceScanner scanner,
+      long cutoff,
+      long openCommit,
+      RecordVisitor visitor) {
     ObjIntConsumer<SubTable> slotVisitor = createSlotVisitor(openCommit, visitor);
     for (long position = table.skipEmptyPartitions(from); position < to; ) {
       SubTable subTable = table.getSubTable(position);

@@ -34,6 +34,7 @@ class OutageTest extends RawRecordFixture {
   private static final long OLD_SECONDS = 7200;
 
   private final List<String> events = new ArrayList<>();
+  private final List<Long> silentSequences = new ArrayList<>();
   private final SilentSet set = new SilentSet(FILTER, 1 << 20);
   private SilenceEvents position = new SilenceEvents(set, List.of());
 
@@ -79,6 +80,26 @@ class OutageTest extends RawRecordFixture {
     return counts;
   }
 
+  private AtomicInteger countFrames(FrameType type) {
+    var frameCount = new AtomicInteger();
+    for (Address source : cluster.getAddresses()) {
+      for (Address destination : cluster.getAddresses()) {
+        cluster
+            .getNetwork()
+            .addRule(
+                FrameRule.rewriteFrames(
+                    source,
+                    destination,
+                    frame -> frame.type() == type,
+                    frame -> {
+                      frameCount.incrementAndGet();
+                      return frame;
+                    }));
+      }
+    }
+    return frameCount;
+  }
+
   private void blockRepair() {
     var holds = new FrameHolds(cluster);
     cluster.getNodes().forEach(node -> holds.drop(node, FrameType.GET_DIGESTS));
@@ -98,6 +119,50 @@ class OutageTest extends RawRecordFixture {
       getNode(index).getProcess().resume();
       runForSeconds(5);
     }
+  }
+
+  @Test
+  void countSucceedsWhileOneNodeIsCutOffFromItsPeers() {
+    startCluster(3);
+    saveReadings("a", 10, OLD_SECONDS);
+
+    for (int index = 0; index < 3; index++) {
+      cluster
+          .getNetwork()
+          .partition(
+              List.of(getNode(index).getAddress()),
+              List.of(
+                  getNode((index + 1) % 3).getAddress(), getNode((index + 2) % 3).getAddress()));
+      runForSeconds(5);
+      assertThat(countByName(1)).containsExactly(Map.entry("a", 10L));
+      cluster.getNetwork().heal();
+      runForSeconds(20);
+    }
+  }
+
+  @Test
+  void newViewerGetsTheVersionOfABackfill() {
+    startCluster(3);
+    saveReadings("a", 1, OLD_SECONDS);
+    takeEvents();
+    saveRecords(createReadings("a", 1, 2, OLD_SECONDS - 1));
+    position = new SilenceEvents(set, List.of());
+
+    assertThat(takeEvents()).containsExactly("silent a0");
+    assertThat(silentSequences).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void refreshOfAnUnchangedSetListsNothing() {
+    startCluster(3);
+    saveReadings("a", 50, OLD_SECONDS);
+    saveRecords(new RecordList().addDeletion(createKey("a7"), 2));
+    runForSeconds(1);
+    assertThat(takeEvents()).hasSize(49);
+    AtomicInteger listingCount = countFrames(FrameType.LIST_SILENT);
+
+    assertThat(takeEvents()).isEmpty();
+    assertThat(listingCount).hasValue(0);
   }
 
   @Test
@@ -135,26 +200,11 @@ class OutageTest extends RawRecordFixture {
   }
 
   @Test
-  void fiftyViewersShareTwoPasses() {
+  void fiftySimultaneousViewersShareOnePass() {
     startCluster(3);
     saveReadings("a", 10_000, OLD_SECONDS);
     cluster.getNodes().forEach(node -> cluster.join(startCount(node.getGateway(), 1)));
-    var requestCount = new AtomicInteger();
-    for (Address source : cluster.getAddresses()) {
-      for (Address destination : cluster.getAddresses()) {
-        cluster
-            .getNetwork()
-            .addRule(
-                FrameRule.rewriteFrames(
-                    source,
-                    destination,
-                    frame -> frame.type() == FrameType.SUMMARIZE_SILENT,
-                    frame -> {
-                      requestCount.incrementAndGet();
-                      return frame;
-                    }));
-      }
-    }
+    AtomicInteger requestCount = countFrames(FrameType.SUMMARIZE_SILENT);
     countByName(1);
     int passRequestCount = requestCount.getAndSet(0);
 
@@ -164,7 +214,7 @@ class OutageTest extends RawRecordFixture {
             .toList();
 
     assertThat(counts).extracting(count -> cluster.join(count).sumCounts()).containsOnly(10_000L);
-    assertThat(requestCount.get()).isPositive().isLessThanOrEqualTo(2 * passRequestCount);
+    assertThat(requestCount.get()).isPositive().isLessThan(3 * passRequestCount / 2);
   }
 
   @Test
@@ -269,6 +319,7 @@ class OutageTest extends RawRecordFixture {
     @Override
     public void onSilent(RecordList versions, int index) {
       events.add("silent " + getName(versions.getKey(index)));
+      silentSequences.add(versions.getSequence(index));
     }
 
     @Override
