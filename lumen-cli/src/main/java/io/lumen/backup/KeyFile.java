@@ -8,9 +8,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.regex.Pattern;
 
 /** Reads a list of keys, one on each line, as an editor or a spreadsheet saves it. */
 public final class KeyFile {
+  private static final Pattern PADDING = Pattern.compile("^[\\h\\uFEFF]++|(?<![\\h,;])[\\h,;]++$");
+
+  /** A string and its entry in the set. */
+  private static final int HEAP_BYTES_PER_KEY = 100;
+
   private KeyFile() {}
 
   /**
@@ -23,9 +29,16 @@ public final class KeyFile {
     SequencedSet<String> keys = new LinkedHashSet<>();
     var reader = new BufferedReader(ReadingParser.openReader(input, UTF_8));
     int lineNumber = 1;
+    long heapBytes = 0;
     for (String line; (line = reader.readLine()) != null; lineNumber++) {
-      if (!line.isBlank()) {
-        String key = unquoteKey(line.strip());
+      String key = unquoteKey(PADDING.matcher(line).replaceAll(""));
+      heapBytes += HEAP_BYTES_PER_KEY + key.length();
+      if (heapBytes > Runtime.getRuntime().maxMemory() / 2) {
+        throw new BackupException(
+            "%s has more keys than the heap holds: lineNumber=%d; split it, or raise -Xmx in LUMEN_JAVA_OPTIONS"
+                .formatted(name, lineNumber));
+      }
+      if (!key.isEmpty()) {
         try {
           checkKey(key);
         } catch (IllegalArgumentException e) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lumen.client.AdminClient;
 import io.lumen.client.CutoffInfo;
 import io.lumen.ring.Cutoff;
+import io.lumen.ring.CutoffList;
 import io.lumen.ring.CutoffSchedule;
 import java.time.Duration;
 import java.time.Instant;
@@ -158,7 +159,7 @@ final class CutoffCommand {
               : new CutoffSchedule(
                   daily.timeOfDay, daily.zone, daily.closeAfter.toSeconds(), daily.keepCount);
       waitFor(admin, it -> it.requestCutoffSchedule(schedule));
-      Optional<CutoffSchedule> result = Optional.ofNullable(schedule);
+      CutoffList result = admin.getTopology().ring().getCutoffs();
       output.printResult(putSchedule(Output.createObject(), result), () -> formatSchedule(result));
     }
   }
@@ -175,13 +176,13 @@ final class CutoffCommand {
     public void run() {
       try (AdminClient admin = connection.connectAdminToMajority()) {
         List<CutoffInfo> cutoffs = admin.listCutoffs();
-        Optional<CutoffSchedule> schedule = admin.getCutoffSchedule();
+        CutoffList list = admin.getTopology().ring().getCutoffs();
         ObjectNode json = Output.createObject();
         ArrayNode array = json.putArray("cutoffs");
         cutoffs.forEach(cutoff -> array.add(encodeCutoff(cutoff)));
         output.printResult(
-            schedule.isEmpty() ? json : putSchedule(json, schedule),
-            () -> formatCutoffs(cutoffs) + "\n" + formatSchedule(schedule));
+            list.schedule() == null ? json : putSchedule(json, list),
+            () -> formatCutoffs(cutoffs) + "\n" + formatSchedule(list));
       }
     }
   }
@@ -241,32 +242,35 @@ final class CutoffCommand {
     return cutoff.failure().isEmpty() ? json : json.put("failure", cutoff.failure());
   }
 
-  private static ObjectNode putSchedule(ObjectNode json, Optional<CutoffSchedule> schedule) {
-    schedule.ifPresentOrElse(
+  private static ObjectNode putSchedule(ObjectNode json, CutoffList list) {
+    Optional.ofNullable(list.schedule()).ifPresentOrElse(
         it ->
             json.putObject("schedule")
                 .put("daily", it.timeOfDay().toString())
                 .put("time_zone", it.zoneId())
                 .put("close_after_seconds", it.closeAfterSeconds())
                 .put("keep", it.keepCount())
-                .put("next_time", findNextTime(it).getEpochSecond()),
+                .put("next_time", findNextTime(list, it).getEpochSecond()),
         () -> json.putNull("schedule"));
     return json;
   }
 
-  private static Instant findNextTime(CutoffSchedule schedule) {
-    return Instant.ofEpochSecond(schedule.findTimeAfter(Instant.now().getEpochSecond()));
+  /** A schedule skips a first time that is too near, and lists each later one in advance. */
+  private static Instant findNextTime(CutoffList list, CutoffSchedule schedule) {
+    long time = schedule.findTimeAfter(Instant.now().getEpochSecond());
+    return Instant.ofEpochSecond(
+        time > list.scheduledTime() || list.findCutoff(time) != null ? time : schedule.findTimeAfter(time));
   }
 
-  private static String formatSchedule(Optional<CutoffSchedule> schedule) {
-    return schedule
+  private static String formatSchedule(CutoffList list) {
+    return Optional.ofNullable(list.schedule())
         .map(
             it ->
                 "Daily at %s %s, next at %s; each closes after %d s, and %d are kept."
                     .formatted(
                         it.timeOfDay(),
                         it.zoneId(),
-                        findNextTime(it),
+                        findNextTime(list, it),
                         it.closeAfterSeconds(),
                         it.keepCount()))
         .orElse("There is no daily schedule.");
@@ -276,13 +280,13 @@ final class CutoffCommand {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("TIME", "STATE", "RECORDS", "DETAIL"));
     for (CutoffInfo cutoff : cutoffs) {
-      Cutoff.State state = cutoff.state();
-      boolean isOpen = state == Cutoff.State.SCHEDULED || state == Cutoff.State.OPEN;
+      CutoffInfo.State state = cutoff.state();
+      boolean isOpen = state == CutoffInfo.State.SCHEDULED || state == CutoffInfo.State.OPEN;
       rows.add(
           List.of(
               cutoff.time().toString(),
               state.getLabel(),
-              state == Cutoff.State.CLOSED ? "%,d".formatted(cutoff.recordCount()) : "-",
+              state == CutoffInfo.State.CLOSED ? "%,d".formatted(cutoff.recordCount()) : "-",
               isOpen ? "closes at " + cutoff.closeTime() : Output.escapeText(cutoff.failure())));
     }
     return cutoffs.isEmpty() ? "There are no cut-offs." : Output.formatTable(rows);

@@ -1,5 +1,6 @@
 package io.lumen.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lumen.backup.ClusterSource;
 import io.lumen.backup.DirectorySource;
 import io.lumen.backup.ExportSource;
@@ -100,7 +101,7 @@ final class ExportCommand implements Callable<Integer> {
       names = "--keys",
       paramLabel = "KEY_FILE",
       description =
-          "Export only the keys in this file, or in standard input for -: one on each line, in double quotes if it begins or ends with a space.")
+          "Export only the keys in this file, or in standard input for -: one on each line, in double quotes if it ends with a space, comma or semicolon.")
   @Nullable Path keyFile;
 
   @Override
@@ -191,7 +192,7 @@ final class ExportCommand implements Callable<Integer> {
             "Exported %,d records (%.0f%%)"
                 .formatted(exporter.getRecordCount(), 100 * source.getFinishedFraction()),
         () -> writeFile(exporter));
-    printSummary(exporter.getRecordCount(), (System.nanoTime() - startNanos) / 1e9);
+    printSummary(source, exporter.getRecordCount(), (System.nanoTime() - startNanos) / 1e9);
   }
 
   private void writeFile(Exporter exporter) throws IOException {
@@ -207,12 +208,14 @@ final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  private void printSummary(long recordCount, double seconds) {
+  private void printSummary(ExportSource source, long recordCount, double seconds) {
     String summary = "Exported %,d records in %.1f s.".formatted(recordCount, seconds);
     if (output.isJson()) {
-      output.printResult(
-          Output.createObject().put("record_count", recordCount).put("seconds", seconds),
-          () -> summary);
+      ObjectNode json = Output.createObject().put("record_count", recordCount).put("seconds", seconds);
+      if (source instanceof KeyListSource listed) {
+        json.put("absent_key_count", listed.getAbsentKeys().size());
+      }
+      output.printResult(json, () -> summary);
     } else {
       output.printProgress(summary);
     }

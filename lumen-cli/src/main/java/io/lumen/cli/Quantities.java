@@ -41,7 +41,7 @@ final class Quantities {
           text.matches("\\d{10}")
               ? Instant.ofEpochSecond(Long.parseLong(text))
               : OffsetDateTime.parse(text).toInstant();
-      if (time.getNano() == 0) {
+      if (time.equals(Instant.ofEpochSecond(time.getEpochSecond()))) {
         return time;
       }
     } catch (DateTimeParseException e) {

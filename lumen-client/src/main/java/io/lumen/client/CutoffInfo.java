@@ -2,6 +2,7 @@ package io.lumen.client;
 
 import io.lumen.ring.Cutoff;
 import java.time.Instant;
+import java.util.Locale;
 
 /**
  * One cut-off of a cluster.
@@ -16,15 +17,29 @@ public record CutoffInfo(
     Instant time,
     Instant closeTime,
     boolean isDaily,
-    Cutoff.State state,
+    State state,
     long recordCount,
     String failure) {
+  /** The states, in the order of a cut-off's life. Only a closed one can be read. */
+  public enum State {
+    SCHEDULED,
+    OPEN,
+    CLOSING,
+    CLOSED,
+    FAILED;
+
+    /** Returns the name that commands and JSON show. */
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
   static CutoffInfo fromEntry(Cutoff cutoff, long nowUnixMillis) {
     return new CutoffInfo(
         Instant.ofEpochSecond(cutoff.time()),
         Instant.ofEpochSecond(cutoff.closeTime()),
         cutoff.isDaily(),
-        cutoff.getState(nowUnixMillis),
+        State.valueOf(cutoff.getState(nowUnixMillis).name()),
         cutoff.recordCount(),
         cutoff.failure());
   }

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  * @param closeAfterSeconds from each cut-off's time to the start of its closing
  * @param keepCount how many closed cut-offs of the schedule stay
  */
+@SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
 public record CutoffSchedule(
     LocalTime timeOfDay, String zoneId, long closeAfterSeconds, int keepCount) {
   private static final long DAY_SECONDS = TimeUnit.DAYS.toSeconds(1);
@@ -66,11 +67,13 @@ public record CutoffSchedule(
     }
   }
 
+  /** @hidden */
   public void encode(ByteSink sink) {
     sink.putInt(timeOfDay.toSecondOfDay()).putString(zoneId);
     sink.putLong(closeAfterSeconds).putInt(keepCount);
   }
 
+  /** @hidden */
   public static CutoffSchedule decode(ByteSource source) {
     try {
       return new CutoffSchedule(

@@ -167,7 +167,7 @@ public final class CutoffReplica {
       if (local.hasOpenSpace()
           && context.store.getSpaces().findSpace(local.getOpenSpaceId()) != null
           && context.store.refusesNewKeys()) {
-        cutoffs.abstainForCapacity(local);
+        cutoffs.abstainForCapacity(local, 0);
       }
     }
     transfers.removeIf(Transfer::isComplete);

@@ -190,13 +190,29 @@ public final class CutoffRequests {
           list.putCutoff(
               Cutoff.createOpen(
                   time, time + request.closeAfterSeconds(), ring.getEpoch() + 1, false));
-      // The old schedule's next cut-off stays only if it is too near for the new one to list it.
-      case SCHEDULE ->
-          list.removeCutoffs(it -> it.isDaily() && it.time() >= now + MIN_LEAD_SECONDS)
-              .withSchedule(
-                  request.schedule(), request.schedule() == null ? 0 : now + MIN_LEAD_SECONDS - 1);
+      case SCHEDULE -> replaceSchedule(list, request.schedule(), now + MIN_LEAD_SECONDS - 1);
       case DROP -> list.removeCutoffs(it -> it.time() == time);
       case CLOSE -> list;
     };
+  }
+
+  /**
+   * A listed daily cut-off after {@code scheduledTime} stays only if the new schedule has its time.
+   * Homes may already keep readings for it, so it could not be admitted again.
+   */
+  private static CutoffList replaceSchedule(
+      CutoffList list, @Nullable CutoffSchedule schedule, long scheduledTime) {
+    CutoffList next = list.withSchedule(schedule, schedule == null ? 0 : scheduledTime);
+    for (Cutoff cutoff : list.cutoffs()) {
+      long time = cutoff.time();
+      if (cutoff.isDaily() && time > scheduledTime) {
+        next =
+            schedule != null && cutoff.storedState() == Cutoff.State.OPEN && schedule.findTimeAfter(time - 1) == time
+                ? next.putCutoff(
+                    Cutoff.createOpen(time, time + schedule.closeAfterSeconds(), cutoff.createdEpoch(), true))
+                : next.removeCutoffs(cutoff::equals);
+      }
+    }
+    return next;
   }
 }

@@ -37,8 +37,8 @@ final class LocalCutoff {
   /** The partitions for which this run has merged the other homes' open answers. */
   final BitSet mergedPartitions = new BitSet();
 
-  /** Whether the latest page of a result did not fit. */
-  boolean isOutOfCapacity;
+  /** What the latest page of a result did not fit in, or empty. */
+  String scarceResource = "";
 
   LocalCutoff(Cutoff cutoff) {
     this(cutoff, new BitSet(), new BitSet(), "");

@@ -128,8 +128,8 @@ final class LocalCutoffs {
   }
 
   /** Frees the open space, so that the live records keep their capacity. */
-  void abstainForCapacity(LocalCutoff local) {
-    abstain(local, "lacked the " + describeScarceResource());
+  void abstainForCapacity(LocalCutoff local, int recordBytes) {
+    abstain(local, "lacked the " + describeScarceResource(recordBytes));
   }
 
   void abstain(LocalCutoff local, String cause) {
@@ -138,8 +138,9 @@ final class LocalCutoffs {
     installOpenRule();
   }
 
-  String describeScarceResource() {
-    return context.store.isDiskFull() ? "disk space" : "memory";
+  /** Returns what is lacking for records of this size. */
+  String describeScarceResource(int recordBytes) {
+    return spaces.hasMemory(recordBytes, false) && !context.store.isTableFull() ? "disk space" : "memory";
   }
 
   private void dropOpenSpace(LocalCutoff local, String cause) {

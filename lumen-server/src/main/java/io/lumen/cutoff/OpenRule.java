@@ -8,7 +8,7 @@ import io.lumen.storage.KeySpaces;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Keeps the open answers of the unclosed cut-offs from falling. Of the stored and the incoming
@@ -16,16 +16,18 @@ import java.util.function.Consumer;
  * other enters that cut-off's open space, in the same commit.
  */
 final class OpenRule implements ApplyHook {
+  private static final int MAX_RETAINED_SINK_BYTES = 1 << 20;
+
   private final List<LocalCutoff> cutoffs;
   private final KeySpaces spaces;
-  private final Consumer<LocalCutoff> capacityListener;
+  private final ObjIntConsumer<LocalCutoff> capacityListener;
   private final long[] times;
 
   /** For each cut-off, the records of the current batch that enter its open space. */
   private final ByteSink[] displacedRecords;
 
-  /** {@code capacityListener} receives a cut-off whose records did not fit, and are lost. */
-  OpenRule(List<LocalCutoff> cutoffs, KeySpaces spaces, Consumer<LocalCutoff> capacityListener) {
+  /** {@code capacityListener} receives a cut-off whose records did not fit, and their size. */
+  OpenRule(List<LocalCutoff> cutoffs, KeySpaces spaces, ObjIntConsumer<LocalCutoff> capacityListener) {
     this.cutoffs = cutoffs;
     this.spaces = spaces;
     this.capacityListener = capacityListener;
@@ -97,7 +99,10 @@ final class OpenRule implements ApplyHook {
       } else if (spaces.canJoinOpenCommit(sink.getSize())) {
         spaces.mergeRecords(cutoffs.get(cutoffIndex).getOpenSpaceId(), sink.toBuffer());
       } else {
-        capacityListener.accept(cutoffs.get(cutoffIndex));
+        capacityListener.accept(cutoffs.get(cutoffIndex), sink.getSize());
+      }
+      if (sink.getSize() > MAX_RETAINED_SINK_BYTES) {
+        sink.release();
       }
       sink.clear();
     }

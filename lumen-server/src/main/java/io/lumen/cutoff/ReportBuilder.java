@@ -32,7 +32,7 @@ final class ReportBuilder {
               local.votingPartitions,
               local.resultPartitions,
               local.abstentionCause,
-              local.isOutOfCapacity ? cutoffs.describeScarceResource() : "",
+              local.scarceResource,
               local.cutoff.storedState() == Cutoff.State.CLOSING
                   ? countReadings(local)
                   : Map.of()));

@@ -173,7 +173,7 @@ final class Transfer {
 
   private void checkPages(PageFetch current) {
     Map<Member, Page> pages = current.getPages();
-    List<Member> holders = pages.keySet().stream().filter(it -> pages.get(it).isHeld()).toList();
+    List<Member> holders = pages.entrySet().stream().filter(it -> it.getValue().isHeld()).map(Map.Entry::getKey).toList();
     if (holders.size() >= getRequiredSourceCount()) {
       if (!awaitsFurtherSources(current)) {
         closeFetch();
@@ -181,7 +181,7 @@ final class Transfer {
             kind == Kind.REFRESH_OPEN
                 ? allSources
                 : allSources.stream().filter(holders::contains).toList();
-        mergePages(current, holders.stream().map(pages::get).toList());
+        mergePages(current, pages.values().stream().filter(Page::isHeld).toList());
       }
     } else if (current.isSettled() && sources.equals(allSources) && maySkip(pages.size())) {
       closeFetch();
@@ -245,15 +245,15 @@ final class Transfer {
     } else if (verdict == Verdict.ADMITTED) {
       int spaceId = kind.fillsOpenSpace() ? local.getOpenSpaceId() : local.getResultSpaceId();
       context.store.getSpaces().mergeRecords(spaceId, records);
-      local.isOutOfCapacity = false;
+      local.scarceResource = "";
       position = end;
       completePartitions(current.request.from(), end);
       finishStep(current);
     } else if (kind.fillsOpenSpace()) {
-      environment.cutoffs().abstainForCapacity(local);
+      environment.cutoffs().abstainForCapacity(local, byteCount);
       requestPages();
     } else {
-      local.isOutOfCapacity = true;
+      local.scarceResource = environment.cutoffs().describeScarceResource(byteCount);
       context.scheduler.schedule(FULL_RETRY_NANOS, this::requestPages);
     }
   }

@@ -51,13 +51,13 @@ final class CutoffStatus {
         Metric.createGauge(
             prefix + "_records",
             "Readings in the latest closed cut-off.",
-            findUsages(Cutoff.State.CLOSED)
+            (double) findUsages(Cutoff.State.CLOSED)
                 .mapToLong(it -> it.cutoff().recordCount())
                 .reduce(0, (_, later) -> later)),
         Metric.createGauge(
             prefix + "_overdue_seconds",
             "For how long a cut-off that is not closed has been due to close.",
-            usages.stream()
+            (double) usages.stream()
                 .filter(it -> it.cutoff().isUnclosed())
                 .mapToLong(it -> nowUnixMillis / 1000 - it.cutoff().closeTime())
                 .reduce(0, Math::max)),
@@ -71,11 +71,11 @@ final class CutoffStatus {
         Metric.createGauge(
             prefix + "_memory_bytes",
             "The part of this node's table that cut-offs take.",
-            usages.stream().mapToLong(CutoffUsage::memoryBytes).sum()),
+            (double) usages.stream().mapToLong(CutoffUsage::memoryBytes).sum()),
         Metric.createGauge(
             prefix + "_abstentions",
             "Unclosed cut-offs for which this node keeps no readings.",
-            usages.stream().filter(it -> !it.abstentionCause().isEmpty()).count()),
+            (double) usages.stream().filter(it -> !it.abstentionCause().isEmpty()).count()),
         Metric.createCounter(
             prefix + "_late_writes",
             "Readings received as a home after the closing of a cut-off that is not before their time.",

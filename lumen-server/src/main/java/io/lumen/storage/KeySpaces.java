@@ -17,6 +17,10 @@ public final class KeySpaces {
   /** Live keys are added up to 60 of 64 shares of the memory limit. */
   private static final double MAX_MEMORY_FRACTION = 56.0 / 64;
 
+  /** Keeps the offsets of a commit, whose buffer grows by doubling, within an int. */
+  private static final int MAX_COMMIT_BYTES = 512 << 20;
+
+  private final Disk disk;
   private final SpaceTables tables;
   private final SlabAllocator allocator;
   private final CommitLog log;
@@ -28,6 +32,7 @@ public final class KeySpaces {
   private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
 
   KeySpaces(
+      Disk disk,
       SpaceTables tables,
       SlabAllocator allocator,
       CommitLog log,
@@ -35,6 +40,7 @@ public final class KeySpaces {
       LogEraser eraser,
       PartitionReclaimer reclaimer,
       long memoryLimitBytes) {
+    this.disk = disk;
     this.tables = tables;
     this.allocator = allocator;
     this.log = log;
@@ -69,18 +75,29 @@ public final class KeySpaces {
    * @param isRingChange whether they are a new home's copy, which may fill the memory limit
    */
   public boolean hasCapacity(int recordBytes, boolean isRingChange) {
-    return allocator.getAllocatedBytes() + 2L * recordBytes
-            <= (isRingChange ? memoryLimitBytes : getMaxMemoryBytes())
+    return hasMemory(recordBytes, isRingChange)
         && (!log.isDiskFull() || log.getGrowthAllowanceBytes(false) >= recordBytes);
+  }
+
+  /** As {@link #hasCapacity}, for the memory alone. */
+  public boolean hasMemory(int recordBytes, boolean isRingChange) {
+    return allocator.getAllocatedBytes() + 2L * recordBytes
+        <= (isRingChange ? memoryLimitBytes : getMaxMemoryBytes());
   }
 
   /**
    * Returns whether records of this size can join a write that was admitted without them. They may
-   * take the part of the log's reserve that is kept for one commit.
+   * take the part of the log's reserve that is kept for one commit. Beyond that, the commit waits
+   * for new segments, so the file system must have the space for those.
    */
   public boolean canJoinOpenCommit(int recordBytes) {
+    StorageConfig config = log.getEffectiveConfig();
+    long commitBytes = (long) log.getOpenBuffer().getPayloadBytes() + recordBytes;
     return hasCapacity(recordBytes, false)
-        && log.hasSpace(recordBytes - log.getEffectiveConfig().commitBufferBytes());
+        && (log.hasSpace(recordBytes - config.commitBufferBytes())
+            || (!log.isDiskFull()
+                && commitBytes <= MAX_COMMIT_BYTES
+                && disk.getUsableBytes() >= 2 * (commitBytes + config.maxSegmentBytes())));
   }
 
   /**

@@ -17,6 +17,7 @@ import io.lumen.http.Browser;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Cutoff;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -78,6 +79,7 @@ class CutoffIT extends ClusterTestBase {
     restartAllNodes();
     isWriting.set(false);
     writer.get();
+    importLateReading(time);
     runCommand("cutoff", "close", time).assertSuccess();
 
     assertExact(cutoff);
@@ -87,7 +89,7 @@ class CutoffIT extends ClusterTestBase {
                 time,
                 time.plusSeconds(3600),
                 false,
-                Cutoff.State.CLOSED,
+                CutoffInfo.State.CLOSED,
                 expectedSequences.size(),
                 ""));
     assertThat(client.put("meter-0", 0, Long.MAX_VALUE, time, toBytes("too late")))
@@ -101,6 +103,14 @@ class CutoffIT extends ClusterTestBase {
     startAndWait();
     followGuide(time);
     runCommand("get", "--cutoff", time, "meter-0").assertFailure("there is no cut-off");
+  }
+
+  private void importLateReading(Instant time) throws IOException {
+    long sequence = time.toEpochMilli();
+    Path file = directory.resolve("late.csv");
+    Files.writeString(file, "Meter,Time,kWh\nlate-meter,%s,late-meter@%d\n".formatted(time, sequence));
+    runCommand("import", file, "--key-column=Meter", "--sequence-column=Time", "--value-column=kWh", "--time-format=iso").assertSuccess();
+    expectedSequences.put("late-meter", sequence);
   }
 
   private void checkCommands(Instant time) throws IOException {
@@ -125,7 +135,7 @@ class CutoffIT extends ClusterTestBase {
         .containsOnlyKeys("meter-2", "meter-3", "meter-4");
 
     Path keyFile = directory.resolve("keys.txt");
-    Files.writeString(keyFile, "\uFEFFmeter-1\r\n\r\n\"meter-2\"\r\nmeter-1 \r\nunknown", UTF_16LE);
+    Files.writeString(keyFile, "\uFEFFmeter-1\r\n\r\n\"meter-2\"\r\n\uFEFFmeter-1\u00A0;\r\n\"\"\r\nunknown", UTF_16LE);
     assertThat(parseSequences(exportLines("--cutoff", time, "--keys", keyFile)))
         .isEqualTo(
             Map.of(
@@ -133,6 +143,8 @@ class CutoffIT extends ClusterTestBase {
                 expectedSequences.get("meter-1"),
                 "meter-2",
                 expectedSequences.get("meter-2")));
+    Files.writeString(keyFile, "meter-1;north\n");
+    runCommand("export", "--keys", keyFile).assertFailure("looks like several columns");
     Files.write(keyFile, new byte[] {'a', '\n', (byte) 0xE4});
     runCommand("export", "--keys", keyFile).assertFailure("line 2: the key is not valid UTF-8");
   }
@@ -163,7 +175,7 @@ class CutoffIT extends ClusterTestBase {
   private void checkPorts(long time) throws Exception {
     String value = "meter-1@" + expectedSequences.get("meter-1");
     int port = cluster.getNode("node-0").getAddress().port();
-    try (var socket = new Socket("127.0.0.1", port + 1)) {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
       String commands =
           "METER.GET meter-1 CUTOFF %1$d\nMETER.GET none CUTOFF %1$d\nMETER.GET meter-1\nMETER.GET meter-1 CUTOFF 5\nMETER.GET meter-1 CUTOFF\nMETER.SCAN 0 CUTOFF %1$d MATCH meter-1 PARTITIONS %2$d %2$d\nQUIT\n";
       socket

@@ -92,9 +92,9 @@ class CutoffTest {
       script.time = firstTime + day * 86_400L;
       script.cluster.getNodes().forEach(it -> it.getProcess().setClockOffsetMillis(offsetMillis));
       script.runFor(5000);
-      script.writeKeys(10, 2 * day, "day " + day);
+      script.writeKeys(10, 2L * day, "day " + day);
       script.runFor(17_000);
-      script.writeKeys(10, 2 * day + 1, "after day " + day);
+      script.writeKeys(10, 2L * day + 1, "after day " + day);
       script.runFor(13_000);
       assertThat(script.scan("*").values()).hasSize(10).containsOnly("day " + day);
     }
@@ -102,6 +102,43 @@ class CutoffTest {
     assertThat(script.cluster.getRings().getLatest().getCutoffs().cutoffs())
         .extracting(Cutoff::time)
         .containsExactly(firstTime + 86_400, firstTime + 2 * 86_400);
+  }
+
+  @Test
+  void keepsTheLargeValuesThatOneBatchOfDeletesDisplaces() {
+    var script = new CutoffScript();
+    script.createCutoff();
+    Map<String, String> expected = script.writeKeys(1000, 1, "x".repeat(4000));
+    script.runPastTime();
+    var deletions = new RecordList();
+    expected.keySet().forEach(key -> deletions.addDeletion(toBytes(key), 1));
+
+    assertThat(script.write(script.client, deletions)).containsOnly(Outcome.SAVED);
+    script.cluster.getNodes().forEach(SimulatedNode::powerOff);
+    script.cluster.getNodes().forEach(SimulatedNode::start);
+    script.cluster.waitUntilStable();
+    script.closeCutoff();
+
+    assertThat(script.scan("*")).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsTheListedCutoffWhenOnlyOtherSettingsOfTheScheduleChange() {
+    var script = new CutoffScript();
+    script.time += 20;
+    LocalTime timeOfDay = LocalTime.ofInstant(Instant.ofEpochSecond(script.time), ZoneOffset.UTC);
+    for (int keepCount = 2; keepCount <= 3; keepCount++) {
+      var schedule = new CutoffSchedule(timeOfDay, ZoneOffset.UTC, 10L * keepCount, keepCount);
+      script.cluster.join(script.cluster.getOperator().changeCutoffs(new CutoffRequest(Kind.SCHEDULE, 0, 0, schedule)));
+      script.runFor(2000);
+      script.write(1, 0, "before");
+      script.write(2, 5, "ahead");
+    }
+    assertThat(script.getCutoff().closeTime()).isEqualTo(script.time + 30);
+
+    script.closeCutoff();
+
+    assertThat(script.read()).isEqualTo("before");
   }
 
   @ParameterizedTest
