@@ -21,7 +21,8 @@ public final class KeyFile {
 
   /**
    * Returns the distinct keys in order. It takes UTF-8, or UTF-16 with a byte order mark, and any
-   * line ends. It skips blank lines, and strips white space, unless a key is in double quotes.
+   * line ends. It skips empty lines, and strips white space and trailing separators, except within
+   * double quotes.
    *
    * @param name for errors
    */

@@ -58,7 +58,9 @@ public final class KeyListSource extends ExportSource {
       records.removeUnstored();
       writeRecordList(records, selection, writer);
     }
-    if (!keys.isEmpty() && absentKeys.size() == keys.size() && keys.getLast().matches("(?s).*[,;\t].*")) {
+    if (!keys.isEmpty()
+        && absentKeys.size() == keys.size()
+        && keys.getLast().matches("(?s).*[,;\t].*")) {
       throw new BackupException(
           "No listed key has a reading, and %s looks like several columns; the file must have only the keys"
               .formatted(Row.quote(keys.getLast())));

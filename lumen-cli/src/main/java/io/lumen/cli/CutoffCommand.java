@@ -243,15 +243,16 @@ final class CutoffCommand {
   }
 
   private static ObjectNode putSchedule(ObjectNode json, CutoffList list) {
-    Optional.ofNullable(list.schedule()).ifPresentOrElse(
-        it ->
-            json.putObject("schedule")
-                .put("daily", it.timeOfDay().toString())
-                .put("time_zone", it.zoneId())
-                .put("close_after_seconds", it.closeAfterSeconds())
-                .put("keep", it.keepCount())
-                .put("next_time", findNextTime(list, it).getEpochSecond()),
-        () -> json.putNull("schedule"));
+    Optional.ofNullable(list.schedule())
+        .ifPresentOrElse(
+            it ->
+                json.putObject("schedule")
+                    .put("daily", it.timeOfDay().toString())
+                    .put("time_zone", it.zoneId())
+                    .put("close_after_seconds", it.closeAfterSeconds())
+                    .put("keep", it.keepCount())
+                    .put("next_time", findNextTime(list, it).getEpochSecond()),
+            () -> json.putNull("schedule"));
     return json;
   }
 
@@ -259,7 +260,9 @@ final class CutoffCommand {
   private static Instant findNextTime(CutoffList list, CutoffSchedule schedule) {
     long time = schedule.findTimeAfter(Instant.now().getEpochSecond());
     return Instant.ofEpochSecond(
-        time > list.scheduledTime() || list.findCutoff(time) != null ? time : schedule.findTimeAfter(time));
+        time > list.scheduledTime() || list.findCutoff(time) != null
+            ? time
+            : schedule.findTimeAfter(time));
   }
 
   private static String formatSchedule(CutoffList list) {

@@ -211,7 +211,8 @@ final class ExportCommand implements Callable<Integer> {
   private void printSummary(ExportSource source, long recordCount, double seconds) {
     String summary = "Exported %,d records in %.1f s.".formatted(recordCount, seconds);
     if (output.isJson()) {
-      ObjectNode json = Output.createObject().put("record_count", recordCount).put("seconds", seconds);
+      ObjectNode json =
+          Output.createObject().put("record_count", recordCount).put("seconds", seconds);
       if (source instanceof KeyListSource listed) {
         json.put("absent_key_count", listed.getAbsentKeys().size());
       }

@@ -67,13 +67,17 @@ public record CutoffSchedule(
     }
   }
 
-  /** @hidden */
+  /**
+   * @hidden
+   */
   public void encode(ByteSink sink) {
     sink.putInt(timeOfDay.toSecondOfDay()).putString(zoneId);
     sink.putLong(closeAfterSeconds).putInt(keepCount);
   }
 
-  /** @hidden */
+  /**
+   * @hidden
+   */
   public static CutoffSchedule decode(ByteSource source) {
     try {
       return new CutoffSchedule(

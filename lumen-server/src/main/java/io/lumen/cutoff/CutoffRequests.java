@@ -207,9 +207,12 @@ public final class CutoffRequests {
       long time = cutoff.time();
       if (cutoff.isDaily() && time > scheduledTime) {
         next =
-            schedule != null && cutoff.storedState() == Cutoff.State.OPEN && schedule.findTimeAfter(time - 1) == time
+            schedule != null
+                    && cutoff.storedState() == Cutoff.State.OPEN
+                    && schedule.findTimeAfter(time - 1) == time
                 ? next.putCutoff(
-                    Cutoff.createOpen(time, time + schedule.closeAfterSeconds(), cutoff.createdEpoch(), true))
+                    Cutoff.createOpen(
+                        time, time + schedule.closeAfterSeconds(), cutoff.createdEpoch(), true))
                 : next.removeCutoffs(cutoff::equals);
       }
     }

@@ -140,7 +140,9 @@ final class LocalCutoffs {
 
   /** Returns what is lacking for records of this size. */
   String describeScarceResource(int recordBytes) {
-    return spaces.hasMemory(recordBytes, false) && !context.store.isTableFull() ? "disk space" : "memory";
+    return spaces.hasMemory(recordBytes, false) && !context.store.isTableFull()
+        ? "disk space"
+        : "memory";
   }
 
   private void dropOpenSpace(LocalCutoff local, String cause) {

@@ -27,7 +27,8 @@ final class OpenRule implements ApplyHook {
   private final ByteSink[] displacedRecords;
 
   /** {@code capacityListener} receives a cut-off whose records did not fit, and their size. */
-  OpenRule(List<LocalCutoff> cutoffs, KeySpaces spaces, ObjIntConsumer<LocalCutoff> capacityListener) {
+  OpenRule(
+      List<LocalCutoff> cutoffs, KeySpaces spaces, ObjIntConsumer<LocalCutoff> capacityListener) {
     this.cutoffs = cutoffs;
     this.spaces = spaces;
     this.capacityListener = capacityListener;

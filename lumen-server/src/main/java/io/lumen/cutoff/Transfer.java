@@ -173,7 +173,11 @@ final class Transfer {
 
   private void checkPages(PageFetch current) {
     Map<Member, Page> pages = current.getPages();
-    List<Member> holders = pages.entrySet().stream().filter(it -> it.getValue().isHeld()).map(Map.Entry::getKey).toList();
+    List<Member> holders =
+        pages.entrySet().stream()
+            .filter(it -> it.getValue().isHeld())
+            .map(Map.Entry::getKey)
+            .toList();
     if (holders.size() >= getRequiredSourceCount()) {
       if (!awaitsFurtherSources(current)) {
         closeFetch();

@@ -51,16 +51,18 @@ final class CutoffStatus {
         Metric.createGauge(
             prefix + "_records",
             "Readings in the latest closed cut-off.",
-            (double) findUsages(Cutoff.State.CLOSED)
-                .mapToLong(it -> it.cutoff().recordCount())
-                .reduce(0, (_, later) -> later)),
+            (double)
+                findUsages(Cutoff.State.CLOSED)
+                    .mapToLong(it -> it.cutoff().recordCount())
+                    .reduce(0, (_, later) -> later)),
         Metric.createGauge(
             prefix + "_overdue_seconds",
             "For how long a cut-off that is not closed has been due to close.",
-            (double) usages.stream()
-                .filter(it -> it.cutoff().isUnclosed())
-                .mapToLong(it -> nowUnixMillis / 1000 - it.cutoff().closeTime())
-                .reduce(0, Math::max)),
+            (double)
+                usages.stream()
+                    .filter(it -> it.cutoff().isUnclosed())
+                    .mapToLong(it -> nowUnixMillis / 1000 - it.cutoff().closeTime())
+                    .reduce(0, Math::max)),
         Metric.createGauge(
             prefix + "_closing_ratio",
             "The share of this node's partitions whose result it has; 1 if no cut-off is closing.",

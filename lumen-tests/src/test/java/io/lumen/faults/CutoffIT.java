@@ -15,7 +15,6 @@ import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.http.Browser;
 import io.lumen.protocol.Outcome;
-import io.lumen.ring.Cutoff;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -108,8 +107,16 @@ class CutoffIT extends ClusterTestBase {
   private void importLateReading(Instant time) throws IOException {
     long sequence = time.toEpochMilli();
     Path file = directory.resolve("late.csv");
-    Files.writeString(file, "Meter,Time,kWh\nlate-meter,%s,late-meter@%d\n".formatted(time, sequence));
-    runCommand("import", file, "--key-column=Meter", "--sequence-column=Time", "--value-column=kWh", "--time-format=iso").assertSuccess();
+    Files.writeString(
+        file, "Meter,Time,kWh\nlate-meter,%s,late-meter@%d\n".formatted(time, sequence));
+    runCommand(
+            "import",
+            file,
+            "--key-column=Meter",
+            "--sequence-column=Time",
+            "--value-column=kWh",
+            "--time-format=iso")
+        .assertSuccess();
     expectedSequences.put("late-meter", sequence);
   }
 
@@ -135,7 +142,10 @@ class CutoffIT extends ClusterTestBase {
         .containsOnlyKeys("meter-2", "meter-3", "meter-4");
 
     Path keyFile = directory.resolve("keys.txt");
-    Files.writeString(keyFile, "\uFEFFmeter-1\r\n\r\n\"meter-2\"\r\n\uFEFFmeter-1\u00A0;\r\n\"\"\r\nunknown", UTF_16LE);
+    Files.writeString(
+        keyFile,
+        "\uFEFFmeter-1\r\n\r\n\"meter-2\"\r\n\uFEFFmeter-1\u00A0;\r\n\"\"\r\nunknown",
+        UTF_16LE);
     assertThat(parseSequences(exportLines("--cutoff", time, "--keys", keyFile)))
         .isEqualTo(
             Map.of(

@@ -129,7 +129,11 @@ class CutoffTest {
     LocalTime timeOfDay = LocalTime.ofInstant(Instant.ofEpochSecond(script.time), ZoneOffset.UTC);
     for (int keepCount = 2; keepCount <= 3; keepCount++) {
       var schedule = new CutoffSchedule(timeOfDay, ZoneOffset.UTC, 10L * keepCount, keepCount);
-      script.cluster.join(script.cluster.getOperator().changeCutoffs(new CutoffRequest(Kind.SCHEDULE, 0, 0, schedule)));
+      script.cluster.join(
+          script
+              .cluster
+              .getOperator()
+              .changeCutoffs(new CutoffRequest(Kind.SCHEDULE, 0, 0, schedule)));
       script.runFor(2000);
       script.write(1, 0, "before");
       script.write(2, 5, "ahead");
