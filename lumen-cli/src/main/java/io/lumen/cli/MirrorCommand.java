@@ -1,6 +1,7 @@
 package io.lumen.cli;
 
 import com.sun.net.httpserver.HttpServer;
+import java.util.ArrayList;
 import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
 import io.lumen.metrics.PrometheusText;
@@ -34,6 +35,9 @@ import picocli.CommandLine.Spec;
       "      --from-credentials north --to-credentials south --metrics-port 7499"
     })
 final class MirrorCommand implements Callable<Integer> {
+  /** Linux's default socket buffers limit a connection to about 35 MB/s at a round trip of 80 ms. */
+  private static final int SOURCE_CLIENT_COUNT = 3;
+
   @Spec CommandSpec command;
 
   @Option(
@@ -107,10 +111,13 @@ final class MirrorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (LumenClient source = connectClient(sourceSeeds, sourceCredentials);
-        LumenClient target = connectClient(targetSeeds, targetCredentials)) {
+    List<LumenClient> sources = new ArrayList<>();
+    try (LumenClient target = connectClient(targetSeeds, targetCredentials)) {
+      while (sources.size() < SOURCE_CLIENT_COUNT) {
+        sources.add(connectClient(sourceSeeds, sourceCredentials));
+      }
       var mirror =
-          new Mirror(source, target, cursorFile, interval, command.commandLine().getErr()::println);
+          new Mirror(sources, target, cursorFile, interval, command.commandLine().getErr()::println);
       HttpServer server = metricsPort == null ? null : serveMetrics(mirror, metricsPort);
       try {
         mirror.run(trustsGenerations);
@@ -119,6 +126,8 @@ final class MirrorCommand implements Callable<Integer> {
           server.stop(0);
         }
       }
+    } finally {
+      sources.forEach(LumenClient::close);
     }
     return ExitCode.OK;
   }

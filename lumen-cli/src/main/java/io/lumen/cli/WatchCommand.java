@@ -1,6 +1,7 @@
 package io.lumen.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import io.lumen.client.LumenClient;
 import io.lumen.client.RecordList;
 import io.lumen.client.SilenceEvent;
@@ -87,7 +88,7 @@ final class WatchCommand implements Callable<Integer> {
       throw new CommandException(cursorFile + " is the cursor file of a mirror; name another one");
     }
     new FeedFollower(
-            client,
+            List.of(client),
             new FeedFollower.Settings(pattern, ROUND_INTERVAL, cursorFile),
             stored.orElse(FeedProgress.createFirst(null)),
             new Warnings(command.commandLine().getErr()::println))

@@ -2,6 +2,7 @@ package io.lumen.mirror;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.List;
 import io.lumen.client.ChangePage;
 import io.lumen.client.LumenClient;
 import io.lumen.client.LumenException;
@@ -45,15 +46,16 @@ public final class FeedFollower {
   /** {@code interval} is the shortest time between the starts of two rounds. */
   public record Settings(String pattern, Duration interval, @Nullable Path cursorFile) {}
 
-  private final LumenClient source;
+  private final List<LumenClient> sources;
   private final Settings settings;
   private final FeedProgress.@Nullable Target target;
   private final AtomicReferenceArray<FeedProgress.Part> parts;
   private final Warnings warnings;
 
+  /** {@code sources} are clients of one cluster, among which the ranges are divided. */
   public FeedFollower(
-      LumenClient source, Settings settings, FeedProgress start, Warnings warnings) {
-    this.source = source;
+      List<LumenClient> sources, Settings settings, FeedProgress start, Warnings warnings) {
+    this.sources = sources;
     this.settings = settings;
     this.warnings = warnings;
     target = start.target();
@@ -140,6 +142,7 @@ public final class FeedFollower {
   }
 
   private CompletableFuture<ChangePage> requestPage(String cursor, PartitionRange partitions) {
+    LumenClient source = sources.get(partitions.first() / partitions.getSize() % sources.size());
     return source.pollChangesAsync(cursor, partitions, settings.pattern(), PAGE_COUNT);
   }
 

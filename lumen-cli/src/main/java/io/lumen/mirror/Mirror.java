@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * a second mirror and one in the other direction need no coordination.
  */
 public final class Mirror {
-  private final LumenClient source;
+  private final List<LumenClient> sources;
   private final LumenClient target;
   private final Path cursorFile;
   private final FeedFollower.Settings settings;
@@ -31,13 +31,14 @@ public final class Mirror {
   private final LongAdder conflictCount = new LongAdder();
   private volatile @Nullable FeedFollower follower;
 
+  /** {@code sources} are clients of one cluster. */
   public Mirror(
-      LumenClient source,
+      List<LumenClient> sources,
       LumenClient target,
       Path cursorFile,
       Duration interval,
       Consumer<String> printer) {
-    this.source = source;
+    this.sources = sources;
     this.target = target;
     this.cursorFile = cursorFile;
     this.printer = printer;
@@ -46,7 +47,7 @@ public final class Mirror {
 
   /** Runs until it fails, or its thread is interrupted. */
   public void run(boolean trustsGenerations) throws IOException, InterruptedException {
-    if (source.getClusterId() == target.getClusterId()) {
+    if (sources.getFirst().getClusterId() == target.getClusterId()) {
       throw new IllegalArgumentException("--from and --to name the same cluster");
     } else if (!target.isWriteSupported(Generations.MAX_COUNT + 1, WriterTimes.NONE)) {
       throw LifeCycleException.forFeatureLevel(
@@ -61,7 +62,7 @@ public final class Mirror {
         throw new IllegalArgumentException(
             cursorFile + " belongs to another target; name a new file to copy everything");
       }
-      var current = new FeedFollower(source, settings, progress, warnings);
+      var current = new FeedFollower(sources, settings, progress, warnings);
       follower = current;
       current.followFeed(
           new MirrorWriter(
@@ -76,6 +77,7 @@ public final class Mirror {
   }
 
   private boolean hasRecovered(FeedProgress.Target origin) {
+    target.checkConnection(); // An idle source causes no request to the target.
     Ring ring = target.getRing();
     return ring.getEpoch() >= origin.epoch()
         && (ring.hasRecoveredSince(origin.epoch()) || !ring.descendsFromEpoch(origin.epoch()));

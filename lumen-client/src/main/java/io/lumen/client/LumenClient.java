@@ -105,6 +105,16 @@ public final class LumenClient implements AutoCloseable {
   }
 
   /**
+   * Throws what a failed request would, if the token is refused or the cluster ID has changed.
+   *
+   * @hidden
+   */
+  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+  public void checkConnection() {
+    submitter.checkConnection();
+  }
+
+  /**
    * Returns the ID of the cluster, which never changes for one client.
    *
    * @hidden

@@ -1,5 +1,6 @@
 package io.lumen.feed;
 
+import io.lumen.protocol.WriterTimes;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Positions;
@@ -122,6 +123,7 @@ final class ChangeMerger {
 
   /**
    * Returns whether a quorum has listed the version of the first list, and no home a higher one.
+   * That record then has the earliest of their times.
    */
   private boolean isAgreed(int keyIndex) {
     ByteBuffer records = lists.get(0).entries();
@@ -133,6 +135,9 @@ final class ChangeMerger {
       if (offset == ABSENT) {
         continue;
       } else if (Records.compareVersions(list.entries(), offset, records, recordOffset) == 0) {
+        if (!tryLowerTime(records, recordOffset, list.entries(), offset)) {
+          return false;
+        }
         equalMask |= 1 << list.homeIndex();
       } else if (Records.compareIgnoringValues(list.entries(), offset, records, recordOffset)
           >= 0) {
@@ -140,6 +145,21 @@ final class ChangeMerger {
       }
     }
     return replicaSet.isQuorum(equalMask);
+  }
+
+  /** Returns false if the entry is earlier, but a writer's time needs its whole record. */
+  private static boolean tryLowerTime(
+      ByteBuffer records, int recordOffset, ByteBuffer entries, int entryOffset) {
+    if (!Records.isReceivedEarlier(entries, entryOffset, records, recordOffset)) {
+      return true;
+    } else if (WriterTimes.getTime(entries, entryOffset) != WriterTimes.NONE
+        || WriterTimes.getTime(records, recordOffset) != WriterTimes.NONE) {
+      return false;
+    }
+    records.putInt(
+        recordOffset + Records.RECEIVE_TIME_OFFSET,
+        entries.getInt(entryOffset + Records.RECEIVE_TIME_OFFSET));
+    return true;
   }
 
   /** Adds the result of the read of the keys that {@link #addAgreedRecords} has returned. */

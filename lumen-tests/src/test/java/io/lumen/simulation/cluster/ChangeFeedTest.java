@@ -97,6 +97,22 @@ class ChangeFeedTest extends RecoveryFixture {
     }
   }
 
+  /** Home 0 sends the values of the first partitions. */
+  @Test
+  void recordHasTheEarliestTimeOfItsHomes() {
+    startWithoutRepair();
+    List<SimulatedNode> homes = listHomes(KEYS.getFirst());
+    storeRecords(homes.get(1), createRecords(FIRST_KEY, 1, "a"));
+    storeRecords(homes.get(2), createRecords(FIRST_KEY, 1, "a"));
+    long savedSeconds = cluster.getSimulation().getUnixMillis() / 1000;
+    runForSeconds(3);
+    storeRecords(homes.get(0), createRecords(FIRST_KEY, 1, "a"));
+
+    ChangePage page = cluster.join(startPage(ALL_KEYS, 1000));
+
+    assertThat(page.records().getReceiveTime(0)).isBetween(savedSeconds - 1, savedSeconds);
+  }
+
   @Test
   void filterSelectsKeysAndBindsTheCursor() {
     startCluster(3);
