@@ -1,7 +1,6 @@
 package io.lumen.cli;
 
 import com.sun.net.httpserver.HttpServer;
-import java.util.ArrayList;
 import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
 import io.lumen.metrics.PrometheusText;
@@ -13,6 +12,7 @@ import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -35,7 +35,9 @@ import picocli.CommandLine.Spec;
       "      --from-credentials north --to-credentials south --metrics-port 7499"
     })
 final class MirrorCommand implements Callable<Integer> {
-  /** Linux's default socket buffers limit a connection to about 35 MB/s at a round trip of 80 ms. */
+  /**
+   * Linux's default socket buffers limit a connection to about 35 MB/s at a round trip of 80 ms.
+   */
   private static final int SOURCE_CLIENT_COUNT = 3;
 
   @Spec CommandSpec command;
@@ -117,7 +119,8 @@ final class MirrorCommand implements Callable<Integer> {
         sources.add(connectClient(sourceSeeds, sourceCredentials));
       }
       var mirror =
-          new Mirror(sources, target, cursorFile, interval, command.commandLine().getErr()::println);
+          new Mirror(
+              sources, target, cursorFile, interval, command.commandLine().getErr()::println);
       HttpServer server = metricsPort == null ? null : serveMetrics(mirror, metricsPort);
       try {
         mirror.run(trustsGenerations);

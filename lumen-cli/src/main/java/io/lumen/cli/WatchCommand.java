@@ -1,7 +1,6 @@
 package io.lumen.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.List;
 import io.lumen.client.LumenClient;
 import io.lumen.client.RecordList;
 import io.lumen.client.SilenceEvent;
@@ -16,6 +15,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

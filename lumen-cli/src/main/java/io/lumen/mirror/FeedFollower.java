@@ -2,7 +2,6 @@ package io.lumen.mirror;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.List;
 import io.lumen.client.ChangePage;
 import io.lumen.client.LumenClient;
 import io.lumen.client.LumenException;
@@ -13,6 +12,7 @@ import io.lumen.ring.PartitionRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;

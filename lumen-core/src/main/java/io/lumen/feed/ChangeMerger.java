@@ -1,10 +1,10 @@
 package io.lumen.feed;
 
-import io.lumen.protocol.WriterTimes;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.ReplicaSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
