@@ -4,6 +4,7 @@ import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffSchedule;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,16 @@ final class CutoffAdmission {
   }
 
   @Nullable String checkCutoff(long time) {
-    long unclosedCount = cutoffs.stream().filter(Cutoff::isUnclosed).count();
-    return checkMembers(time, COPIES_PER_CUTOFF * (unclosedCount + 1));
+    return checkMembers(time, countRequiredCopies(), 0);
+  }
+
+  /** No operator sees this refusal in time, so a set may have one home that will abstain. */
+  @Nullable String checkDailyCutoff(long time) {
+    return checkMembers(time, countRequiredCopies(), 1);
+  }
+
+  private long countRequiredCopies() {
+    return COPIES_PER_CUTOFF * (cutoffs.stream().filter(Cutoff::isUnclosed).count() + 1);
   }
 
   @Nullable String checkSchedule(CutoffSchedule schedule) {
@@ -35,26 +44,34 @@ final class CutoffAdmission {
             .count();
     long otherCount = cutoffs.stream().filter(it -> !it.isDaily() && it.isUnclosed()).count();
     return checkMembers(
-        Long.MAX_VALUE, schedule.keepCount() - keptCount + COPIES_PER_CUTOFF * (otherCount + 1));
+        Long.MAX_VALUE, schedule.keepCount() - keptCount + COPIES_PER_CUTOFF * (otherCount + 1), 0);
   }
 
-  private @Nullable String checkMembers(long time, long copyCount) {
+  private @Nullable String checkMembers(long time, long copyCount, int maxRefusalsPerSet) {
     if (!reports.pollActively()) {
       return null;
     }
-    for (Member member : reports.getRing().getMembers()) {
-      CutoffReport report = reports.findReport(member);
-      String refusal = report == null ? "" : checkReport(report, time, copyCount);
-      if (!refusal.isEmpty()) {
-        return member.name() + " " + refusal;
+    boolean haveAllQuorums = true;
+    for (ReplicaSet set : reports.getRing().getReplicaSets()) {
+      List<String> refusals = new ArrayList<>();
+      int reportCount = 0;
+      for (Member home : set.homes()) {
+        CutoffReport report = reports.findReport(home);
+        if (report != null) {
+          reportCount++;
+          String refusal = checkReport(report, time, copyCount);
+          if (!refusal.isEmpty()) {
+            refusals.add(home.name() + " " + refusal);
+          }
+        }
       }
+      boolean hasQuorum = reportCount - refusals.size() >= ReplicaSet.QUORUM_SIZE;
+      if (refusals.size() > (hasQuorum ? maxRefusalsPerSet : 0)) {
+        return refusals.getFirst();
+      }
+      haveAllQuorums &= hasQuorum;
     }
-    return reports.getRing().getReplicaSets().stream().allMatch(this::hasQuorum) ? "" : null;
-  }
-
-  private boolean hasQuorum(ReplicaSet set) {
-    return set.homes().stream().filter(home -> reports.findReport(home) != null).count()
-        >= ReplicaSet.QUORUM_SIZE;
+    return haveAllQuorums ? "" : null;
   }
 
   private static String checkReport(CutoffReport report, long time, long copyCount) {

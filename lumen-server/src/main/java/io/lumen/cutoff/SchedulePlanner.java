@@ -34,7 +34,7 @@ final class SchedulePlanner {
         && latest.isDaily()
         && latest.storedState() == Cutoff.State.FAILED
         && latest.time() - now >= CutoffRequests.MIN_LEAD_SECONDS
-        && "".equals(new CutoffAdmission(reports).checkCutoff(latest.time()))) {
+        && "".equals(new CutoffAdmission(reports).checkDailyCutoff(latest.time()))) {
       return list.putCutoff(createCutoff(latest.time()));
     }
     return dropOldest(dropOldest(list, Cutoff.State.CLOSED), Cutoff.State.FAILED);
@@ -51,7 +51,7 @@ final class SchedulePlanner {
     String refusal =
         time - now < CutoffRequests.MIN_LISTING_LEAD_SECONDS
             ? "the cluster had no stable ring with a quorum in the hour before it"
-            : new CutoffAdmission(reports).checkCutoff(time);
+            : new CutoffAdmission(reports).checkDailyCutoff(time);
     if (refusal == null) {
       return list;
     }

@@ -79,13 +79,7 @@ class CutoffTest {
   @Test
   void keepsTheLatestCutoffsOfADailySchedule() {
     var script = new CutoffScript();
-    LocalTime timeOfDay = LocalTime.ofInstant(Instant.ofEpochSecond(script.time), ZoneOffset.UTC);
-    var schedule = new CutoffSchedule(timeOfDay, ZoneOffset.UTC, 5, 2);
-    script.cluster.join(
-        script
-            .cluster
-            .getOperator()
-            .changeCutoffs(new CutoffRequest(Kind.SCHEDULE, 0, 0, schedule)));
+    setSchedule(script, 5, 2);
     long firstTime = script.time;
     for (int day = 0; day < 3; day++) {
       long offsetMillis = day * (86_400_000L - 35_000);
@@ -102,6 +96,39 @@ class CutoffTest {
     assertThat(script.cluster.getRings().getLatest().getCutoffs().cutoffs())
         .extracting(Cutoff::time)
         .containsExactly(firstTime + 86_400, firstTime + 2 * 86_400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, OPEN", "2, FAILED"})
+  void listsADailyCutoffUnlessTwoHomesLackMemory(int shortHomeCount, Cutoff.State expectedState) {
+    var script = new CutoffScript();
+    script.time = script.getNow() + 7200;
+    Map<String, String> expected = script.writeKeys(2000, 1, "x".repeat(500));
+    setSchedule(script, 3600, 1);
+    for (SimulatedNode node : List.of(script.a, script.b).subList(0, shortHomeCount)) {
+      node.restartWithMemoryLimit(2 * node.getContext().store.getMemoryBytes());
+      script.cluster.waitUntilStable();
+    }
+    script.runFor(3000);
+    long offsetMillis = (script.time - script.getNow() - 30) * 1000;
+    script.cluster.getNodes().forEach(it -> it.getProcess().setClockOffsetMillis(offsetMillis));
+    script.runFor(10_000);
+
+    assertThat(script.getCutoff().storedState()).isEqualTo(expectedState);
+    if (expectedState == Cutoff.State.OPEN) {
+      script.runPastTime();
+      script.writeKeys(2000, 2, "y".repeat(500));
+      script.closeCutoff();
+      assertThat(script.scan("*")).isEqualTo(expected);
+    }
+  }
+
+  /** Schedules daily cut-offs at the time of day of {@code script.time}. */
+  private static void setSchedule(CutoffScript script, long closeAfterSeconds, int keepCount) {
+    LocalTime timeOfDay = LocalTime.ofInstant(Instant.ofEpochSecond(script.time), ZoneOffset.UTC);
+    var schedule = new CutoffSchedule(timeOfDay, ZoneOffset.UTC, closeAfterSeconds, keepCount);
+    var request = new CutoffRequest(Kind.SCHEDULE, 0, 0, schedule);
+    assertThat(script.cluster.join(script.cluster.getOperator().changeCutoffs(request))).isEmpty();
   }
 
   @Test
@@ -126,14 +153,8 @@ class CutoffTest {
   void keepsTheListedCutoffWhenOnlyOtherSettingsOfTheScheduleChange() {
     var script = new CutoffScript();
     script.time += 20;
-    LocalTime timeOfDay = LocalTime.ofInstant(Instant.ofEpochSecond(script.time), ZoneOffset.UTC);
     for (int keepCount = 2; keepCount <= 3; keepCount++) {
-      var schedule = new CutoffSchedule(timeOfDay, ZoneOffset.UTC, 10L * keepCount, keepCount);
-      script.cluster.join(
-          script
-              .cluster
-              .getOperator()
-              .changeCutoffs(new CutoffRequest(Kind.SCHEDULE, 0, 0, schedule)));
+      setSchedule(script, 10L * keepCount, keepCount);
       script.runFor(2000);
       script.write(1, 0, "before");
       script.write(2, 5, "ahead");
