@@ -19,6 +19,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [DBSIZE and scans of stock cluster clients](decisions/cluster-client-counts.md): current
 - [The whole cluster's state from any node](decisions/cluster-status.md): current
 - [Reloading credentials](decisions/credentials-reload.md): current
+- [Billing cut-offs](decisions/cutoffs.md): current
 - [The data path: direct and forwarded, paced output, credit](decisions/data-path.md): current
 - [Dead connections and changed addresses](decisions/dead-connections.md): current
 - [A ring change erases only after a delete](decisions/deferred-erasure.md): current
@@ -68,8 +69,10 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Ring changes without a master](decisions/ring-changes.md): current
 - [A client that never fetched the new ring](decisions/ring-refresh.md): current
 - [Token allocation](decisions/ring.md): current
+- [The router: one state for each peer, and one function for the route](decisions/router.md): current
 - [A node with an incomplete table asks its seeds over TCP](decisions/seed-exchange-over-tcp.md): current
 - [Admission by packets and handshakes](decisions/send-interval.md): current
+- [Counts and events of silent meters](decisions/silent-counts.md): current
 - [Load, slow nodes and availability in the simulator](decisions/simulated-load.md): current
 - [The cluster simulator](decisions/simulator.md): current
 - [Requests that failed while a link opened](decisions/simultaneous-connect.md): current
@@ -209,6 +212,14 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A String key with an unpaired surrogate named another key](bugs/client/surrogate-key-names-other-meter.md): fixed
 - [A very long maxBlock threw under load](bugs/client/unbounded-max-block-throws.md): fixed
 
+## bugs/cutoffs
+
+- [Late readings imported with `--time-format` missed the open cut-off](bugs/cutoffs/imported-backfill-missed-the-cutoff.md): fixed
+- [`export --keys` matched no key of some saved spreadsheets](bugs/cutoffs/key-files-from-spreadsheets.md): fixed
+- [One node that was short of memory failed the daily cut-off](bugs/cutoffs/one-short-home-failed-the-daily-cutoff.md): fixed
+- [A change of the schedule could lose the day's cut-off](bugs/cutoffs/rescheduling-lost-the-daily-cutoff.md): fixed
+- [A batch of deletes or smaller values failed an open cut-off](bugs/cutoffs/shrinking-writes-failed-a-cutoff.md): fixed
+
 ## bugs/erasure
 
 - [A node whose join was aborted kept deleted values](bugs/erasure/aborted-joiner-keeps-deleted-value.md): fixed
@@ -300,10 +311,10 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The availability checker missed a record that grew only at its attempt](bugs/overload/availability-checker-misses-transient-growth.md): fixed
 - [Cold processes with little CPU fail their first requests](bugs/overload/cold-cluster-fails-requests.md): open
 - [A connection that died behind a proxy failed requests for 10 s](bugs/overload/dead-proxy-connections.md): fixed
-- [Forwarding senders got a small part of the capacity of CPU-bound homes](bugs/overload/forwarding-senders-reduce-goodput.md): open
+- [Forwarding senders got a small part of the capacity of CPU-bound homes](bugs/overload/forwarding-senders-reduce-goodput.md): fixed
 - [Held writes reduced goodput and passed their deadline](bugs/overload/held-writes-reduce-goodput.md): fixed
 - [Forwarded writes failed on a healthy cluster at one-way delays of 300 ms and more](bugs/overload/high-latency-fails-forwarded-writes.md): fixed
-- [An idle coordinator answers `TIMEOUT` long after the loss of a quorum](bugs/overload/idle-coordinator-late-timeout.md): open
+- [An idle coordinator answers `TIMEOUT` long after the loss of a quorum](bugs/overload/idle-coordinator-late-timeout.md): fixed
 - [A late write waits behind a larger value that two full homes refuse](bugs/overload/late-write-waits-behind-a-refused-value.md): fixed
 - [200 new clients got under 10% of the goodput of CPU-bound nodes](bugs/overload/many-clients-cpu-bound-nodes.md): open
 - [700 clients that started at once in one JVM kept failing](bugs/overload/new-clients-collapse.md): open
@@ -448,6 +459,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/routing
 
 - [An idle router refused new keys for homes that were no longer full](bugs/routing/idle-router-remembers-full-homes.md): fixed
+- [A Java scan failed unless the client reached two homes](bugs/routing/scan-needs-links-to-two-homes.md): fixed
 - [A sender waited until its deadline for a relay that received nothing](bugs/routing/sender-waits-for-a-half-reachable-relay.md): fixed
 
 ## bugs/security

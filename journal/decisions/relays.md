@@ -1,6 +1,6 @@
 # Relays for every sender
 
-Status: off by default, until the [comparison on 300 machines](#the-comparison-with-paced-forwarding) decides.
+Status: current. Relays are off by default, until the [comparison on 300 machines](#the-comparison-with-paced-forwarding) decides.
 
 ## Problem
 

@@ -189,8 +189,13 @@ public final class RecordList {
    * deleted key in a result, its element has no reading.
    */
   public RecordList addDeletion(byte[] key, long generation, long sequence) {
+    return addDeletion(key, generation, sequence, WriterTimes.NONE);
+  }
+
+  /** Adds a deletion with its time in Unix seconds, or 0 for its arrival. */
+  public RecordList addDeletion(byte[] key, long generation, long sequence, long time) {
     Limits.checkSequence(sequence);
-    return addTombstone(key, generation, sequence);
+    return addTombstone(key, generation, sequence, time);
   }
 
   /**

@@ -6,9 +6,7 @@ import io.lumen.client.AdminClient;
 import io.lumen.client.ClusterChangedException;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
-import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.WriterTimes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -120,9 +118,8 @@ final class BatchWriter {
 
   private static void encodeRecord(PendingRecord record, RecordList target) {
     if (record.value() == null) {
-      Limits.checkSequence(record.sequence());
-      target.addTombstone(record.key(), record.generation(), record.sequence(), record.time());
-    } else if (record.time() != WriterTimes.NONE) {
+      target.addDeletion(record.key(), record.generation(), record.sequence(), record.time());
+    } else if (record.time() != 0) {
       target.add(
           record.key(),
           record.generation(),

@@ -1,6 +1,5 @@
 package io.lumen.kafka;
 
-import io.lumen.protocol.WriterTimes;
 import java.util.Map;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.json.JsonConverter;
@@ -78,16 +77,17 @@ final class ReadingConverter {
         heapBytes);
   }
 
+  /** Returns 0 for the time of arrival. The client checks the upper bound. */
   private long extractTime(SinkRecord record) {
     if (times == null) {
-      return WriterTimes.NONE;
+      return 0;
     }
     long time = times.extractNumber(record);
-    try {
-      return WriterTimes.checkRange(time < MIN_TIME_MILLIS ? time : time / 1000);
-    } catch (IllegalArgumentException e) {
-      throw new DataException(e.getMessage(), e);
+    if (time <= 0) {
+      throw new DataException(
+          "The time must be positive Unix seconds or milliseconds, but is " + time);
     }
+    return time < MIN_TIME_MILLIS ? time : time / 1000;
   }
 
   /** Returns null if neither the header nor the field names a generation. */
