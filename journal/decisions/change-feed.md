@@ -25,4 +25,35 @@ With one interval for each range, a consumer that polls without a pause would ge
 
 `RECOVERED` names the ranges that have changed since the cursor's epoch, if a recovery has ended since. The ring keeps no more, so that can be more than was recovered.
 
+A record has the earliest time of the homes that list it. It first had that of the home which sent the values, which was too late after a pause of that home.
+
+## Measurements
+
+All are from a busy AMD EPYC VM, with TLS, 2 M meters of 200 bytes, and logs in memory.
+
+**Cost of the feed.** `measure_dashboards`, with 3 nodes, 300,000 writes/s and the consumer on 6 CPUs:
+
+| | No feed | Every change | Goal |
+|---|---|---|---|
+| Cores of the nodes | 0.87 to 0.97 | 1.09, 1.39 and 1.48 | At most 1.5 times: met in one run of three |
+| Median of each second's write p99; one run | 12.6 ms | 16.8 ms | At most 1.25 times: missed |
+| Write p99 of 30 s, with the first round, which lists every key | 12.9 and 13.5 ms | 36 and 47 ms | |
+| Cores without writes | 0.04 | 0.04 to 0.07 | Met; a low write rate was not run |
+
+`feed-step-queue.patch` answers one listing in each turn of the event loop. That gave 15.7 ms and 1.55 cores, which is within the noise, so it is not in the product.
+
+**Mirror.** `measure_mirror`, with both clusters, 500,000 writes/s and the mirror on 10 CPUs. One run each, of 30 to 35 s. `packet-delay.c` adds the round trip to the source, because the kernel has no netem.
+
+| Round trip | Clients of the source | Records/s | Lag | Cores of the mirror |
+|---|---|---|---|---|
+| None | 1 | 485,000, which is every new version | 0.9 to 1.1 s | 1.2 |
+| 80 ms | 1 | 280,000 to 317,000 | 9 to 14 s | 1.0 |
+| 80 ms | 3 | 467,000 to 516,000 | 6.2 to 8.6 s | 1.4 |
+
+One client has one connection to each node, and moved about 100 MB/s, which fits Linux's send buffer of 4 MiB. The margin at 80 ms is small: each of the 64 ranges has one page in flight.
+A mirror at the source's site, whose writes cross the long link, was not run.
+
+**Other consumers**, on contended CPUs, with 8-byte values: one `METER.CHANGES` cursor read 330,000 to 500,000 records/s, at 2.5 to 3.9 µs of the nodes' CPU for each.
+`lumen watch` printed 2 M records in 11.5 s, with its start; over half of its samples format and write the lines.
+
 **Tests.** `ChangeFeedTest`, five mutations in `FeedMutationTest`, and `FeedTraffic` in every third seed.
