@@ -49,7 +49,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private final ArrayDeque<Operation> startedOperations = new ArrayDeque<>();
   private final DecayingSum answeredBytes;
   private final ResendBudget.Account budget;
-  private Route lastRoute = Route.NONE;
+  private Route lastRoute = Route.None.INSTANCE;
   private long lastProcessNanos;
   private long lastSendNanos;
   private long lastCreditWaitNanos;

@@ -2,17 +2,19 @@ package io.lumen.routing;
 
 /** Where the next attempt of an {@link Operation} goes. */
 sealed interface Route {
-  Route DIRECT = new Direct();
-  Route NONE = new None();
 
   /** This process coordinates. */
-  record Direct() implements Route {}
+  enum Direct implements Route {
+    INSTANCE
+  }
 
   /** One home coordinates, or relays. */
   record Forwarded(int homeIndex) implements Route {}
 
   /** No attempt can be made at present. */
-  record None() implements Route {}
+  enum None implements Route {
+    INSTANCE
+  }
 
   default boolean isDirect() {
     return this instanceof Direct;

@@ -46,11 +46,11 @@ record RoutePolicy(
   Route selectRoute() {
     boolean hasQuorum = homes.isQuorum(homes.getVotingMask());
     return switch (mode) {
-      case DIRECT_ONLY -> hasQuorum ? selectDirectRoute() : Route.NONE;
+      case DIRECT_ONLY -> hasQuorum ? selectDirectRoute() : Route.None.INSTANCE;
       case FORWARDED -> selectCoordinator(getUntriedMask());
       case DIRECT_FIRST -> {
         if (!hasQuorum) {
-          yield isQuorumPending() ? Route.NONE : selectCoordinator(getUntriedMask());
+          yield isQuorumPending() ? Route.None.INSTANCE : selectCoordinator(getUntriedMask());
         }
         boolean mustForward =
             kind != OperationKind.LISTING && getUntriedMask() != 0 && isCutOffFromLiveHome();
@@ -70,8 +70,8 @@ record RoutePolicy(
     }
     boolean addsHome = (responsiveMask & ~attempt.round.getPossibleMask()) != 0;
     return addsHome && homes.isQuorum(findResponsiveMask(attempt.route, waitedNanos))
-        ? Route.DIRECT
-        : Route.NONE;
+        ? Route.Direct.INSTANCE
+        : Route.None.INSTANCE;
   }
 
   /**
@@ -100,12 +100,14 @@ record RoutePolicy(
   }
 
   private Route selectDirectRoute() {
-    return kind.isWrite() && homes.isCapacityPending(nowNanos) ? Route.NONE : Route.DIRECT;
+    return kind.isWrite() && homes.isCapacityPending(nowNanos)
+        ? Route.None.INSTANCE
+        : Route.Direct.INSTANCE;
   }
 
   private Route selectCoordinator(int homeMask) {
     return homeMask == 0
-        ? Route.NONE
+        ? Route.None.INSTANCE
         : new Route.Forwarded(selectBestHome(homeMask, kind.getTrafficClass(false)));
   }
 
