@@ -169,7 +169,12 @@ public enum FrameType {
    * The type and body of a request for an interval, which the receiver sends to a quorum. Each
    * voter's reply comes as a partial reply. It needs level 4.
    */
-  QUERY(Role.READ);
+  QUERY(Role.READ),
+  /**
+   * Intervals with version entries and size limits; the reply has the successors of those versions
+   * that are within their limits. It needs level 4.
+   */
+  FETCH_STORED_KEYS(Role.PEER);
 
   private final Role requiredRole;
 

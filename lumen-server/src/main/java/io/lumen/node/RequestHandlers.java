@@ -75,6 +75,7 @@ record RequestHandlers(
       case FETCH_RECORDS, FETCH_KEYED_RECORDS -> repairSource.handleFetchRecords(call, frame);
       case GET_WATERMARK -> repairSource.handleGetWatermark(call, frame);
       case FETCH_CHANGES -> repairSource.handleFetchChanges(call, frame);
+      case FETCH_STORED_KEYS -> repairSource.handleFetchStoredKeys(call, frame);
       case GET_LAST_DELETE -> repairSource.handleGetLastDelete(call, frame);
       case PREPARE_STOP -> stopPulls.handlePrepareStop(call, frame);
       case READ_CUTOFF -> cutoffs.handleRead(call, frame);

@@ -9,6 +9,7 @@ import io.lumen.protocol.Records;
 import io.lumen.storage.BackgroundBudget;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ import org.agrona.collections.LongArrayList;
  */
 final class ChangeFetcher extends Fetcher {
   /** A larger interval has enough sub-tables for its children's digests to be stored ones. */
-  private static final int LEAF_RECORDS = 16_384;
+  static final int LEAF_RECORDS = 16_384;
 
   /** The part of the byte limit that a request aims at, so that few replies are cut short. */
   private static final double TARGET_FRACTION = 0.8;
@@ -42,6 +43,7 @@ final class ChangeFetcher extends Fetcher {
   private final Fingerprinter fingerprinter;
   private final Watermark after;
   private final Watermark through;
+  private final StoredKeyFetcher storedKeyFetcher;
 
   /** The records received so far of each position that exceeds a reply, stored or not. */
   private final Map<Long, LongArrayList> receivedByPosition = new HashMap<>();
@@ -62,7 +64,8 @@ final class ChangeFetcher extends Fetcher {
       Watermark after,
       Watermark through,
       long storedCount) {
-    super(receiver);
+    super(receiver, new ArrayDeque<>());
+    storedKeyFetcher = new StoredKeyFetcher(store, receiver, fingerprinter, queuedIntervals);
     this.store = store;
     this.fingerprinter = fingerprinter;
     this.after = after;
@@ -72,7 +75,7 @@ final class ChangeFetcher extends Fetcher {
 
   @Override
   Exchange createExchange(int maxBytes) {
-    return new ChangeExchange(maxBytes);
+    return receiver.hasRefusedRepair() ? storedKeyFetcher.createExchange(maxBytes) : new ChangeExchange(maxBytes);
   }
 
   @Override

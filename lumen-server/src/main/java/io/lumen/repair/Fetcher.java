@@ -11,11 +11,12 @@ import java.util.function.Consumer;
 
 /** Exchanges the queued intervals of a {@link Pull} for the records that this node lacks. */
 abstract class Fetcher {
-  final ArrayDeque<Interval> queuedIntervals = new ArrayDeque<>();
+  final ArrayDeque<Interval> queuedIntervals;
   final RecordReceiver receiver;
 
-  Fetcher(RecordReceiver receiver) {
+  Fetcher(RecordReceiver receiver, ArrayDeque<Interval> queuedIntervals) {
     this.receiver = receiver;
+    this.queuedIntervals = queuedIntervals;
   }
 
   /** {@code maxBytes} limits the cost of the request and of its reply. */
@@ -26,6 +27,14 @@ abstract class Fetcher {
 
   /** Returns whether several exchanges may be in flight. */
   abstract boolean allowsConcurrency();
+
+  /** Drops the first queued position, whose skipped records the source would send again. */
+  void skipFirstPosition() {
+    Interval first = queuedIntervals.removeFirst();
+    if (first.countPositions() > 1) {
+      queuedIntervals.addFirst(new Interval(first.from() + 1, first.to()));
+    }
+  }
 
   /**
    * The start of a reply.

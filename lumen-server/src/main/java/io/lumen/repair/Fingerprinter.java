@@ -3,6 +3,8 @@ package io.lumen.repair;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.KeyedHash;
+import io.lumen.protocol.Records;
+import io.lumen.protocol.VersionEncoder;
 import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +30,17 @@ record Fingerprinter(Scope scope, KeyedHash keyedHash) {
 
   ByteSink encode(ByteSink sink) {
     return keyedHash.encode(sink.putByte(scope.ordinal()));
+  }
+
+  VersionEncoder getVersionEncoder() {
+    return scope == Scope.VERSION ? VersionEncoder.PLAIN : keyedHash;
+  }
+
+  /** Returns the value hash that {@link #getVersionEncoder} writes. */
+  long computeValueHash(ByteBuffer buffer, int offset) {
+    return scope == Scope.VERSION
+        ? Records.getValueHash(buffer, offset)
+        : keyedHash.computeValueHash(buffer, offset);
   }
 
   long computeFingerprint(ByteBuffer buffer, int offset) {

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores the records that one {@link Pull} fetches, and decides their conflicts.
  *
- * <p>Background repair skips the records for which there is no capacity, so that they do not block
- * the overwrites after them. A catch-up skips only confirmed {@link RefusedRecords}.
+ * <p>Background repair skips the records for which there is no capacity, and continues with a {@link StoredKeyFetcher}. A catch-up skips only confirmed {@link RefusedRecords}.
  */
 final class RecordReceiver {
   /** A fetch whose records did not fit is repeated only at this interval. */
@@ -44,6 +43,7 @@ final class RecordReceiver {
   private boolean isRestoring;
   private boolean isOutOfCapacity;
   private boolean hasRefusedStoredKey;
+  private boolean hasRefusedRepair;
   private boolean hasOmittedRecords;
   private boolean hasSkippedLatestRecords;
   private long storeNanos;
@@ -59,6 +59,10 @@ final class RecordReceiver {
         Objects.requireNonNullElse(
             owner.findConflictRule(sourceDiskId), ConflictRule.selectForPeerCopy(featureLevel));
     resolverLinks = ConflictRule.requiresMajority(featureLevel) ? owner.findResolverLinks() : null;
+  }
+
+  Purpose getPurpose() {
+    return owner.getPurpose();
   }
 
   ConflictRule getConflictRule() {
@@ -83,6 +87,16 @@ final class RecordReceiver {
   /** Returns whether a stored version may have stayed because its successor did not fit. */
   boolean hasRefusedStoredKey() {
     return hasRefusedStoredKey;
+  }
+
+  /** Reports a stored key's successor that the source has not sent. */
+  void recordRefusedStoredKey() {
+    hasRefusedStoredKey = true;
+  }
+
+  /** Returns whether this is a repair, and a record has not fit. Its watermark then stays. */
+  boolean hasRefusedRepair() {
+    return hasRefusedRepair;
   }
 
   /** Returns whether any record may be missing: it did not fit, or its conflict is undecided. */
@@ -173,6 +187,7 @@ final class RecordReceiver {
       }
       worstVerdict = verdict == Verdict.ADMITTED ? worstVerdict : verdict;
       hasOmittedRecords |= verdict == Verdict.FULL;
+      hasRefusedRepair |= verdict == Verdict.FULL && purpose.isRepair();
       hasRefusedStoredKey |= verdict == Verdict.FULL && store.hasRefusedStoredKey(batch);
     }
     long newBytes = store.getAppliedBytes() - appliedBytes;

@@ -163,6 +163,19 @@ public final class RepairSource {
     context.statistics.repairRecordsSent += changes.getRecordCount();
   }
 
+  /** The request is that of a {@link StoredKeyFetcher}. */
+  public void handleFetchStoredKeys(Call call, Frame frame) {
+    steps.handleFrame(frame, it -> answerFetchStoredKeys(call, it), _ -> call.connection().close());
+  }
+
+  private void answerFetchStoredKeys(Call call, Frame frame) {
+    var reply = new ByteSink().putInt(0).putLong(0);
+    var source = new ByteSource(frame.body());
+    var successors = new StoredKeyReply(context.store, source, reply);
+    answerFetch(call, frame, source, reply, successors::appendRecords);
+    context.statistics.repairRecordsSent += successors.getRecordCount();
+  }
+
   /**
    * The request is an interval of the replica set. The reply is a durable commit. It does not rise
    * with commits of metadata alone, or idle homes would store each other's watermarks forever.

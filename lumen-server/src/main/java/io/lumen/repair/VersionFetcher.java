@@ -10,6 +10,7 @@ import io.lumen.protocol.VersionEncoder;
 import io.lumen.storage.BackgroundBudget;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ final class VersionFetcher extends Fetcher {
       RecordReceiver receiver,
       @Nullable KeyedHash keyedHash,
       boolean isSourceHome) {
-    super(receiver);
+    super(receiver, new ArrayDeque<>());
     this.store = store;
     this.keyedHash = keyedHash;
     this.isSourceHome = isSourceHome;
@@ -151,11 +152,7 @@ final class VersionFetcher extends Fetcher {
       if (isWithinOnePosition(progress)) {
         incompletePosition = progress.reachedPosition();
         if (receiver.hasSkippedLatestRecords()) {
-          // The source would send the skipped records of this position again.
-          long to = queuedIntervals.removeFirst().to();
-          if (incompletePosition + 1 < to) {
-            queuedIntervals.addFirst(new Interval(incompletePosition + 1, to));
-          }
+          skipFirstPosition();
         }
       }
     }

@@ -6,6 +6,7 @@ import io.lumen.protocol.Limits;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 
 /**
@@ -162,6 +163,20 @@ public final class Admission {
 
   boolean hasRefusedStoredKey(RecordBatch batch) {
     return refusedIndexes.stream().anyMatch(index -> table.findEntry(batch, index) != Entries.NONE);
+  }
+
+  /** A disk that is not full sets no limit, because an attempt to grow allocates a segment. */
+  IntUnaryOperator createSuccessorSizeLimit(Purpose purpose) {
+    int tableGrowthBytes =
+        Math.clamp(getTableAllowanceBytes(purpose.storedKeyShares), 0, MAX_GROWTH_BYTES);
+    int diskGrowthBytes =
+        log.isDiskFull()
+            ? Math.clamp(getDiskAllowanceBytes(purpose), 0, MAX_GROWTH_BYTES)
+            : MAX_GROWTH_BYTES;
+    return recordBytes ->
+        Math.min(
+            SlabAllocator.getChunkBytes(recordBytes) + tableGrowthBytes,
+            recordBytes + diskGrowthBytes);
   }
 
   void refuseRecords(BitSet indexes) {

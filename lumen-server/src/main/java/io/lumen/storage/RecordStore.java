@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -324,6 +325,11 @@ public final class RecordStore implements AutoCloseable {
     return admission.hasRefusedStoredKey(batch);
   }
 
+  /** Returns a map from a stored record's size to the largest size that can replace it now. */
+  public IntUnaryOperator createSuccessorSizeLimit(Admission.Purpose purpose) {
+    return admission.createSuccessorSizeLimit(purpose);
+  }
+
   /** Sets the highest generation to which a client's write may raise a key. Copies are exempt. */
   public void setGenerationLimit(long generation) {
     applier.setGenerationLimit(generation);
@@ -404,6 +410,11 @@ public final class RecordStore implements AutoCloseable {
   /** Visits the stored version of each key, in the order of the batch. */
   public void lookUp(RecordBatch keys, LookupVisitor visitor) {
     liveTraffic.recordRequest(0);
+    lookUpInBackground(keys, visitor);
+  }
+
+  /** Like {@link #lookUp}, without counting as live traffic. */
+  public void lookUpInBackground(RecordBatch keys, LookupVisitor visitor) {
     for (int i = 0; i < keys.getCount(); i++) {
       long entry = table.findNextEntry(keys, i);
       if (entry == Entries.NONE) {

@@ -23,7 +23,7 @@ final class FrameHolds {
   static FrameType getTargetType(Frame frame) {
     return switch (frame.type()) {
       case RELAY_WRITE, RESET -> FrameType.WRITE;
-      case FETCH_CHANGES, FETCH_CUTOFF -> FrameType.FETCH_RECORDS;
+      case FETCH_CHANGES, FETCH_STORED_KEYS, FETCH_CUTOFF -> FrameType.FETCH_RECORDS;
       case SEAL -> FrameType.REPLICATE;
       default -> frame.type();
     };
@@ -67,7 +67,7 @@ final class FrameHolds {
         frame ->
             List.of(types)
                 .contains(
-                    frame.type() == FrameType.FETCH_CHANGES ? getTargetType(frame) : frame.type());
+                    frame.type() == FrameType.FETCH_CHANGES || frame.type() == FrameType.FETCH_STORED_KEYS ? getTargetType(frame) : frame.type());
     List<FrameRule> rules = new ArrayList<>();
     for (Address peer : cluster.getAddresses()) {
       rules.add(FrameRule.dropFrames(peer, node.getAddress(), filter));
