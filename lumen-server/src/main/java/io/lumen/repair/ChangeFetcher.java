@@ -75,7 +75,9 @@ final class ChangeFetcher extends Fetcher {
 
   @Override
   Exchange createExchange(int maxBytes) {
-    return receiver.hasRefusedRepair() ? storedKeyFetcher.createExchange(maxBytes) : new ChangeExchange(maxBytes);
+    return receiver.hasRefusedRepair()
+        ? storedKeyFetcher.createExchange(maxBytes)
+        : new ChangeExchange(maxBytes);
   }
 
   @Override

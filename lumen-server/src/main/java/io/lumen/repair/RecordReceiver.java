@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores the records that one {@link Pull} fetches, and decides their conflicts.
  *
- * <p>Background repair skips the records for which there is no capacity, and continues with a {@link StoredKeyFetcher}. A catch-up skips only confirmed {@link RefusedRecords}.
+ * <p>Background repair skips the records for which there is no capacity, and continues with a
+ * {@link StoredKeyFetcher}. A catch-up skips only confirmed {@link RefusedRecords}.
  */
 final class RecordReceiver {
   /** A fetch whose records did not fit is repeated only at this interval. */

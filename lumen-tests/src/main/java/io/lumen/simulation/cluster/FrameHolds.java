@@ -67,7 +67,10 @@ final class FrameHolds {
         frame ->
             List.of(types)
                 .contains(
-                    frame.type() == FrameType.FETCH_CHANGES || frame.type() == FrameType.FETCH_STORED_KEYS ? getTargetType(frame) : frame.type());
+                    frame.type() == FrameType.FETCH_CHANGES
+                            || frame.type() == FrameType.FETCH_STORED_KEYS
+                        ? getTargetType(frame)
+                        : frame.type());
     List<FrameRule> rules = new ArrayList<>();
     for (Address peer : cluster.getAddresses()) {
       rules.add(FrameRule.dropFrames(peer, node.getAddress(), filter));
