@@ -20,7 +20,7 @@ class RecordIndependenceTest {
 
   @Test
   void stalledReplicaSetBehindARelayFailsOnlyItsOwnKeys() {
-    var cluster = new SimulatedCluster(1, 75, ClusterSettings.DEFAULT);
+    var cluster = new SimulatedCluster(1, 75, ClusterSettings.DEFAULT.withMinRelaySetCount(25));
     Ring ring = cluster.getRings().getLatest();
     ReplicaSet stalledSet = ring.getReplicaSets().getLast();
     Gateway origin =
