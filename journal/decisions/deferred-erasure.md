@@ -10,6 +10,7 @@ A former home erased because later deletes do not reach it. A remaining home era
 - The *delete epoch* is the highest ring epoch in which any node has stored a delete. Heartbeats spread its maximum and every node stores it, so it
   survives the replacement of both homes that stored the delete.
 - A node's *covered epoch* is the lowest epoch of its co-replicas in its last complete round of repair. As a new home it falls back to epoch 1, because a copy can bring a value that a stale source still has.
+  It does not rise while the node [still has records of other homes](../bugs/erasure/late-drop-keeps-a-deleted-value.md).
 - A deferred erasure is due when the delete epoch reaches the covered epoch that the node had at the change. It is stored with the drop.
 - Every epoch below feature level 4, and every recovery, counts as having a delete. So there is no second code path for older nodes.
 - A copied tombstone of an absent key is no delete. Otherwise each join would repeat all deletes of the past.

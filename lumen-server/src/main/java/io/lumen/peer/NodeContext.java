@@ -86,6 +86,12 @@ public final class NodeContext {
         .anyMatch(it -> store.countRecords(it.getStartPosition(), it.getEndPosition()) > 0);
   }
 
+  /** Returns whether the store has records of a replica set of which this node is no home. */
+  public boolean hasRecordsOfOtherHomes(Ring ring) {
+    return ring.getReplicaSets().stream()
+        .anyMatch(set -> set.findHome(getDiskId()) < 0 && hasRecords(set));
+  }
+
   /** Returns whether the ring may have a member with this node's name, on any disk. */
   public boolean hasMemberWithOwnName() {
     Ring ring = currentRing.getRing();

@@ -182,7 +182,10 @@ final class MissedDeletes {
       storeCoverage(ring);
     }
     storeSourceEpochs(ring, coveredSourceIds);
-    if (refusedSourceIds.isEmpty() && coveredSourceIds.containsAll(links.getCoReplicaDiskIds())) {
+    // A round covers no delete in a partition that this node has yet to drop.
+    if (refusedSourceIds.isEmpty()
+        && coveredSourceIds.containsAll(links.getCoReplicaDiskIds())
+        && !context.hasRecordsOfOtherHomes(ring)) {
       context.deferredErasure.setCoveredEpoch(lowestEpoch);
     }
   }

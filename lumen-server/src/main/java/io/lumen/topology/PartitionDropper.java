@@ -84,8 +84,7 @@ final class PartitionDropper {
     if (!context.store.isConverted()
         && ring != null
         && ring.getFeatureLevel() >= Versions.GENERATION_LEVEL
-        && ring.getReplicaSets().stream()
-            .noneMatch(it -> it.findHome(context.getDiskId()) < 0 && context.hasRecords(it))) {
+        && !context.hasRecordsOfOtherHomes(ring)) {
       context.store.markConverted();
       context.committer.requestCommit();
     }

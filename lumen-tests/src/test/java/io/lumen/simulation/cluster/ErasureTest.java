@@ -15,11 +15,13 @@ import io.lumen.ring.Member.Transition;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -207,6 +209,50 @@ class ErasureTest {
     cluster.getSimulation().runFor(MINUTES.toNanos(10));
 
     assertThat(findNodesWithValue()).isEmpty();
+  }
+
+  /** It drops its former partitions only after rounds of repair under the final ring. */
+  @Test
+  void formerHomeThatDropsLateErasesADeleteThatItMissed() {
+    List<byte[]> keys =
+        IntStream.range(10, 30)
+            .mapToObj(index -> (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8))
+            .toList();
+    for (byte[] key : keys) {
+      sendRequest(it -> it.writeRecord(new RecordList().add(key, 9, createValue(key))));
+    }
+    cluster.getSimulation().runFor(MINUTES.toNanos(1));
+    SimulatedNode formerHome = cluster.getNodes().getFirst();
+    var holds = new FrameHolds(cluster);
+    formerHome.kill();
+    SimulatedNode joiner = cluster.addNode("rack-0");
+    List<FrameRule> copyRules = holds.drop(joiner, FrameType.FETCH_RECORDS);
+    joiner.start();
+    cluster.waitUntil("the join has begun", () -> cluster.getRings().getLatest().getEpoch() == 2);
+    Ring jointRing = cluster.getRings().getLatest();
+    byte[] movedKey =
+        keys.stream()
+            .filter(key -> jointRing.getReplicaSet(Partitions.compute(key)).isMoving())
+            .findFirst()
+            .orElseThrow();
+    sendRequest(it -> it.writeRecord(new RecordList().addDeletion(movedKey, 9)));
+    cluster.getSimulation().runFor(SECONDS.toNanos(1));
+    holds.release(copyRules);
+    cluster.waitUntil("the join is final", () -> cluster.getRings().getLatest().getEpoch() == 3);
+    List<FrameRule> pollRules = holds.drop(formerHome, FrameType.GET_READINESS);
+    formerHome.start();
+    cluster.getSimulation().runFor(MINUTES.toNanos(10));
+    assertThat(formerHome.getDisk().containsBytes(createValue(movedKey))).isTrue();
+
+    holds.release(pollRules);
+    cluster.getSimulation().runFor(MINUTES.toNanos(10));
+
+    assertThat(formerHome.getNode().getStore().getRecordCount()).isBetween(1L, keys.size() - 1L);
+    assertThat(formerHome.getDisk().containsBytes(createValue(movedKey))).isFalse();
+  }
+
+  private static byte[] createValue(byte[] key) {
+    return ByteBuffer.allocate(VALUE.length + key.length).put(VALUE).put(key).array();
   }
 
   @Test
