@@ -64,6 +64,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Hot keys in a RESP pipeline](decisions/resp-hot-keys.md): current
 - [The RESP pipeline](decisions/resp-pipeline.md): current
 - [A returning directory merges, or is suspect](decisions/returning-directories.md): current
+- [Review of the tests that changed between 3ba701aa and 116da4f0](decisions/review-of-changed-tests.md): current
 - [Rings that do not descend from each other](decisions/ring-ancestry.md): current
 - [Ring changes that cannot complete](decisions/ring-change-liveness.md): current
 - [Ring changes without a master](decisions/ring-changes.md): current
@@ -94,6 +95,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The writer names the generation](decisions/versions.md): current
 - [Warm starts](decisions/warm-start.md): current
 - [Pulls fetch what has changed since a watermark](decisions/watermarks.md): current
+- [The speed of import, verify and a count with no match](decisions/whole-table-speed.md): current
 - [Observers as witnesses](decisions/witnesses.md): current
 - [Overlapping writes without a second commit](decisions/write-order.md): current
 - [The writer's time of a reading](decisions/writer-time.md): current
@@ -225,8 +227,10 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A node whose join was aborted kept deleted values](bugs/erasure/aborted-joiner-keeps-deleted-value.md): fixed
 - [A home that missed a tombstone kept the deleted value in its files](bugs/erasure/deleted-value-stays-on-absent-home.md): fixed
 - [The erasure of a large node took more than 10 minutes](bugs/erasure/erasure-exceeds-ten-minutes.md): fixed
+- [A full home missed the 10 minutes for its stored keys](bugs/erasure/full-home-fetches-refused-records.md): fixed
 - [A full home and a waiting replacement kept deleted values](bugs/erasure/full-node-keeps-deleted-value.md): open
 - [A join without any delete rewrites the logs](bugs/erasure/join-erasure-saturates-slow-disks.md): fixed
+- [A former home that dropped a partition late kept a deleted value](bugs/erasure/late-drop-keeps-a-deleted-value.md): fixed
 - [A home that missed a delete kept the value if one ring change moved both other homes](bugs/erasure/missed-delete-not-erased-after-removal.md): fixed
 - [A waiting replacement, or a node restarted outside the ring, kept deleted values](bugs/erasure/outside-node-keeps-deleted-value.md): fixed
 - [A delete that was answered `SUPERSEDED` erased nothing](bugs/erasure/superseded-delete-not-erased.md): fixed
