@@ -5,6 +5,7 @@ import io.lumen.peer.NodeContext;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffList;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.KeySpace;
 import io.lumen.storage.RecordStore;
 import java.util.LinkedHashMap;
@@ -96,7 +97,9 @@ final class ReportBuilder {
     int diskCopyCount = 0;
     // A binary search, because each check is a system call.
     for (int step = Integer.highestOneBit(3 * CutoffList.MAX_COUNT); step > 0; step /= 2) {
-      if (store.computeMissingDiskBytes(retainedBytes + (diskCopyCount + step) * liveBytes) == 0) {
+      if (store.computeMissingDiskBytes(
+              retainedBytes + (diskCopyCount + step) * liveBytes, Purpose.WRITE)
+          == 0) {
         diskCopyCount += step;
       }
     }

@@ -58,6 +58,18 @@ public final class Admission {
       return this == REPAIR || this == ERASURE;
     }
 
+    /**
+     * Returns the part of the disk's recovery reserve that this purpose leaves unused. A copy gets
+     * half, because the last batch that an equal disk has admitted reaches into the reserve.
+     */
+    long computeKeptReserveBytes(long reserveBytes) {
+      return switch (this) {
+        case WRITE, OVERWRITE, OVERWRITE_IN_PLACE, REPAIR -> reserveBytes;
+        case COPY -> reserveBytes / 2;
+        case ERASURE, RECOVERY -> 0;
+      };
+    }
+
     private boolean isClientWrite() {
       return this == WRITE || this == OVERWRITE || this == OVERWRITE_IN_PLACE;
     }
@@ -310,6 +322,6 @@ public final class Admission {
   }
 
   private long getDiskAllowanceBytes(Purpose purpose) {
-    return log.getGrowthAllowanceBytes(purpose == Purpose.RECOVERY || purpose == Purpose.ERASURE);
+    return log.getGrowthAllowanceBytes(purpose);
   }
 }

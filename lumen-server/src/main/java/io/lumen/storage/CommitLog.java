@@ -1,6 +1,7 @@
 package io.lumen.storage;
 
 import io.lumen.network.Scheduler;
+import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.Checkpoints.Checkpoint;
 import io.lumen.storage.Segments.Segment;
 import java.nio.ByteBuffer;
@@ -188,13 +189,13 @@ final class CommitLog {
     return !isDiskFull() || recordBytes <= pool.getReclaimableBytes(liveBytes.getAsLong());
   }
 
-  long computeMissingSegmentBytes(long newLiveBytes) {
-    return pool.computeMissingSegmentBytes(newLiveBytes);
+  long computeMissingSegmentBytes(long newLiveBytes, Purpose purpose) {
+    return pool.computeMissingSegmentBytes(newLiveBytes, purpose);
   }
 
   /** Returns by how much the live records may grow now. If not at all, it asks for space. */
-  long getGrowthAllowanceBytes(boolean isRecovery) {
-    long allowanceBytes = pool.getGrowthAllowanceBytes(liveBytes.getAsLong(), isRecovery);
+  long getGrowthAllowanceBytes(Purpose purpose) {
+    long allowanceBytes = pool.getGrowthAllowanceBytes(liveBytes.getAsLong(), purpose);
     if (allowanceBytes <= 0) {
       pool.retire(startPosition, liveBytes.getAsLong());
     }

@@ -4,6 +4,7 @@ import static io.lumen.storage.RecordTable.KEEP_RECEIVE_TIME;
 
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.RecordBatch;
+import io.lumen.storage.Admission.Purpose;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -76,7 +77,7 @@ public final class KeySpaces {
    */
   public boolean hasCapacity(int recordBytes, boolean isRingChange) {
     return hasMemory(recordBytes, isRingChange)
-        && (!log.isDiskFull() || log.getGrowthAllowanceBytes(false) >= recordBytes);
+        && (!log.isDiskFull() || log.getGrowthAllowanceBytes(Purpose.WRITE) >= recordBytes);
   }
 
   /** As {@link #hasCapacity}, for the memory alone. */

@@ -623,9 +623,11 @@ public final class RecordStore implements AutoCloseable {
     return segments.getTotalBytes();
   }
 
-  /** Returns how much space the disk lacks for a copy that ends with this many record bytes. */
-  public long computeMissingDiskBytes(long recordBytes) {
-    return Math.max(0, log.computeMissingSegmentBytes(recordBytes) - getUsableDiskBytes());
+  /**
+   * Returns how much space the disk lacks until {@code purpose} can fill it to {@code recordBytes}.
+   */
+  public long computeMissingDiskBytes(long recordBytes, Admission.Purpose purpose) {
+    return Math.max(0, log.computeMissingSegmentBytes(recordBytes, purpose) - getUsableDiskBytes());
   }
 
   /** Returns whether the last attempt to allocate a segment found no space. */

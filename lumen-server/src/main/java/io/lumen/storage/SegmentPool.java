@@ -2,6 +2,7 @@ package io.lumen.storage;
 
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Frame;
+import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.Segments.Segment;
 import java.util.HashSet;
 import java.util.Set;
@@ -82,18 +83,19 @@ final class SegmentPool {
 
   /**
    * Returns by how much the live records can grow with no new segment, so that overwrites still
-   * have the space of one frame. Only recovery may use the last part.
+   * have the space of one frame. {@code purpose} decides how much of the recovery reserve counts.
    */
-  long getGrowthAllowanceBytes(long currentLiveBytes, boolean isRecovery) {
+  long getGrowthAllowanceBytes(long currentLiveBytes, Purpose purpose) {
     int overwriteBytes = Math.min(config.commitBufferBytes() / 2, Frame.MAX_BODY_BYTES);
-    long recoveryBytes = isRecovery ? 0 : overwriteBytes / 2 + currentLiveBytes / 16;
+    long recoveryBytes =
+        purpose.computeKeptReserveBytes(overwriteBytes / 2 + currentLiveBytes / 16);
     // A live byte takes 5/4 bytes in a cleaned log, and 1/12 in each of the three other segments.
     return (getReclaimableBytes(currentLiveBytes) - overwriteBytes) * 2 / 3 - recoveryBytes;
   }
 
   /** Returns the size of the further segments that the growth to {@code newLiveBytes} needs. */
-  long computeMissingSegmentBytes(long newLiveBytes) {
-    long missingBytes = Math.max(0, -getGrowthAllowanceBytes(newLiveBytes, false)) * 3 / 2;
+  long computeMissingSegmentBytes(long newLiveBytes, Purpose purpose) {
+    long missingBytes = Math.max(0, -getGrowthAllowanceBytes(newLiveBytes, purpose)) * 3 / 2;
     return Math.ceilDiv(missingBytes, config.minSegmentBytes()) * config.minSegmentBytes();
   }
 
@@ -144,7 +146,7 @@ final class SegmentPool {
   }
 
   private boolean lacksOverwriteSpace() {
-    return isDiskFull && liveBytes > 0 && getGrowthAllowanceBytes(liveBytes, true) < 0;
+    return isDiskFull && liveBytes > 0 && getGrowthAllowanceBytes(liveBytes, Purpose.RECOVERY) < 0;
   }
 
   /** Reports the durable start of the log and the size of the live records. */
@@ -194,7 +196,7 @@ final class SegmentPool {
   private boolean isShortOfSpace() {
     long headroomBytes = getReserveBytes() + 2L * config.commitBufferBytes() + largestSegmentBytes;
     return segments.getWritableEnd() < requiredEnd + headroomBytes
-        || getGrowthAllowanceBytes(liveBytes, false)
+        || getGrowthAllowanceBytes(liveBytes, Purpose.WRITE)
             < config.commitBufferBytes() + largestSegmentBytes / 2;
   }
 

@@ -15,6 +15,7 @@ import io.lumen.protocol.Status;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -102,7 +103,9 @@ public final class CopyChecker {
       return "lacks the memory for its partitions: requiredBytes=%d, availableBytes=%d; raise its --memory-limit, or add nodes to its rack"
           .formatted(required.memoryBytes(), memoryBytes);
     }
-    long missingDiskBytes = store.computeMissingDiskBytes(required.recordBytes());
+    long missingDiskBytes =
+        store.computeMissingDiskBytes(
+            required.recordBytes(), isMember ? Purpose.WRITE : Purpose.COPY);
     if (missingDiskBytes > 0) {
       return "lacks the disk space for its partitions: missingBytes=%d; free space, or add nodes to its rack"
           .formatted(missingDiskBytes);

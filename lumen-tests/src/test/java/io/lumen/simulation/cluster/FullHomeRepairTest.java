@@ -8,6 +8,7 @@ import io.lumen.client.RecordList;
 import io.lumen.storage.StorageConfig;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,12 +25,7 @@ class FullHomeRepairTest extends RawRecordFixture {
   @ParameterizedTest(name = "areRefusedKeysStored={0}")
   @ValueSource(booleans = {false, true})
   void storedKeysConvergeAndAreErasedInTenMinutes(boolean areRefusedKeysStored) {
-    startCluster(3);
-    restartNodesWith(
-        new StorageConfig(MEMORY_LIMIT_BYTES, 256 << 10, false, 4 << 20, 1 << 20, 4 << 20, false));
-    SimulatedNode home = getNode(2);
-    client = getNode(0).getGateway();
-    saveRecords(createRecords("live", 1, 1, new byte[1]));
+    SimulatedNode home = startLargeCluster();
     saveRecords(createRecords("overwritten", KEY_COUNT, 1, new byte[200]));
     saveRecords(createRecords("deleted", KEY_COUNT, 1, DELETED_VALUE));
     if (areRefusedKeysStored) {
@@ -62,6 +58,38 @@ class FullHomeRepairTest extends RawRecordFixture {
     home.restartWithMemoryLimit(MEMORY_LIMIT_BYTES);
     long expectedBytes = getNode(0).getNode().getStore().getRecordBytes();
     assertWithinSeconds(120, () -> home.getNode().getStore().getRecordBytes() == expectedBytes);
+  }
+
+  /** The keys have one position, and their successors take several replies. */
+  @Test
+  void keysWithOneHashConvergeAndTheirConflictIsDecided() {
+    SimulatedNode home = startLargeCluster();
+    List<byte[]> keys = EqualHashTest.createCollisions(0, 60);
+    saveRecords(EqualHashTest.createEqualRecords(keys, LARGE_VALUE.length));
+    home.restartWithMemoryLimit(1);
+    cluster.waitUntilStable();
+    saveRefusedKeys(1, LARGE_VALUE);
+
+    var expected = new RecordList();
+    keys.forEach(key -> expected.add(key, 8, LARGE_VALUE));
+    storeRecords(getNode(0), expected);
+    storeRecords(getNode(1), expected);
+    byte[] losingValue = LARGE_VALUE.clone();
+    losingValue[0] = 1;
+    storeRecords(home, new RecordList().add(keys.getFirst(), 8, losingValue));
+    writeLiveKey(120);
+
+    assertNodeHolds(home, expected);
+  }
+
+  /** Returns the home that the test makes full. */
+  private SimulatedNode startLargeCluster() {
+    startCluster(3);
+    restartNodesWith(
+        new StorageConfig(MEMORY_LIMIT_BYTES, 256 << 10, false, 4 << 20, 1 << 20, 4 << 20, false));
+    client = getNode(0).getGateway();
+    saveRecords(createRecords("live", 1, 1, new byte[1]));
+    return getNode(2);
   }
 
   private void saveRefusedKeys(long sequence, byte[] value) {
