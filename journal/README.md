@@ -112,6 +112,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Checks of the installation and the dashboard](measurements/installation.md): current
 - [Netty's epoll against io_uring](measurements/io-uring.md): current
 - [The testers' scripts against the fixes](measurements/known-bug-scripts.md): current
+- [Low load, RESP and HTTP against release 0.3.0](measurements/low-load-and-gateways-after-the-redesign.md): current
 - [The direct path on one machine](measurements/one-machine.md): current
 - [Overload on real processes, as of release 0.3.0](measurements/overload.md): current
 - [Paced against immediate commits and flushes](measurements/pacing.md): current
@@ -501,6 +502,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A node exited on a full btrfs after a snapshot was deleted](bugs/storage/deleted-snapshot-stops-blocked-node.md): fixed
 - [A start released the lock on its data directory](bugs/storage/directory-lock-released.md): fixed
 - [A reserve that was created on a full disk stayed empty](bugs/storage/empty-reserve-never-refilled.md): fixed
+- [An equal disk could not replace a full one](bugs/storage/equal-disk-cannot-replace-a-full-one.md): fixed
 - [Another program's file in the data directory stopped the node](bugs/storage/foreign-file-stops-node.md): fixed
 - [A node on a full XFS could not stop cleanly](bugs/storage/full-xfs-blocks-move.md): fixed
 - [A rename on a full XFS stopped the node at every start](bugs/storage/full-xfs-rename-crash.md): fixed
