@@ -20,3 +20,4 @@ The source looks up those keys. It only reports a successor above its limit, whi
 **Cost.** A full home lists all its versions in each round, at the minimum rate. After it has refused a large record, that pull fetches no new key, even a small one that would fit.
 
 **Tests.** `FullHomeRepairTest`, with refused new keys and with refused larger values. Both cases fail without the fix.
+On processes, in one run, no key was stale after 90 s, and no deleted value remained after 363 s.

@@ -12,4 +12,4 @@ Charging the exact growth would not help disks that are already full.
 
 **Limit.** Sources whose catch-ups have used more than half of their reserve still need a larger replacement. The blocked change names the missing bytes.
 
-**Tests.** `FullDiskReplacementTest`; two of its four cases fail without the fix.
+**Tests.** `FullDiskReplacementTest`; two of its four cases fail without the fix. On processes, the replacement then joined in one run.
