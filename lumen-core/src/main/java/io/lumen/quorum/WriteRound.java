@@ -32,6 +32,11 @@ public final class WriteRound extends Round {
      * new home from which it was withheld.
      */
     default void onUndecided(int index) {}
+
+    /** A voter has a higher version, but the quorum needs one that rejected the record's value. */
+    default void onPartialConflict(int index, Outcome outcome) {
+      onOutcome(index, outcome);
+    }
   }
 
   private final OutcomeListener listener;
@@ -52,8 +57,9 @@ public final class WriteRound extends Round {
 
   private boolean hasRefusedRecord;
 
-  /** For each record, its outcome so far, and the homes with no room or no verdict. */
-  private record Exceptions(Outcome[] outcomes, byte[] fullMasks, byte[] undecidedMasks) {
+  /** For each record, its outcome so far, and the homes with no room, no verdict or CONFLICT. */
+  private record Exceptions(
+      Outcome[] outcomes, byte[] fullMasks, byte[] undecidedMasks, byte[] conflictMasks) {
     int getUndecidedMask(int index) {
       return undecidedMasks[index];
     }
@@ -89,7 +95,11 @@ public final class WriteRound extends Round {
     }
     if (exceptions == null) {
       exceptions =
-          new Exceptions(new Outcome[recordCount], new byte[recordCount], new byte[recordCount]);
+          new Exceptions(
+              new Outcome[recordCount],
+              new byte[recordCount],
+              new byte[recordCount],
+              new byte[recordCount]);
       Arrays.fill(exceptions.outcomes(), Outcome.SAVED);
     }
     for (var source = new ByteSource(body); source.hasRemaining(); ) {
@@ -105,6 +115,9 @@ public final class WriteRound extends Round {
         continue;
       }
       Outcome outcome = OutcomeCodes.decodeOutcome(code);
+      if (outcome == Outcome.CONFLICT) {
+        exceptions.conflictMasks()[index] |= (byte) (1 << homeIndex);
+      }
       if (outcome == Outcome.OVERLOADED) {
         exceptions.fullMasks()[index] |= (byte) (1 << homeIndex);
         hasRefusedRecord = true;
@@ -214,8 +227,15 @@ public final class WriteRound extends Round {
     for (int index = 0; index < recordCount; index++) {
       int fullMask = exceptions.fullMasks()[index];
       boolean isApplied = (appliedMask & ~fullMask) != 0;
-      if (hasQuorumWithRoom(mask & ~exceptions.getUndecidedMask(index), fullMask)) {
-        listener.onOutcome(index, exceptions.outcomes()[index]);
+      int verdictMask = mask & ~exceptions.getUndecidedMask(index);
+      if (hasQuorumWithRoom(verdictMask, fullMask)) {
+        Outcome outcome = exceptions.outcomes()[index];
+        if (outcome == Outcome.CONFLICT
+            || hasQuorumWithRoom(verdictMask & ~exceptions.conflictMasks()[index], fullMask)) {
+          listener.onOutcome(index, outcome);
+        } else {
+          listener.onPartialConflict(index, outcome);
+        }
       } else if (hasQuorumWithRoom(mask, fullMask)) {
         listener.onUndecided(index);
       } else if (isOverwrite && (mask & ~fullMask) != 0) {

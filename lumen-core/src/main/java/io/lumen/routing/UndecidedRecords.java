@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the records of one write that ended as {@link OutcomeCodes#UNDECIDED}: it reads their
- * keys, and sends those that are above the stored version again, unchanged.
+ * keys, and sends those that are above the stored version or need their own quorum again,
+ * unchanged.
  *
  * <p>Invariant: a home may have applied the earlier attempt, so every failure is TIMEOUT.
  */
@@ -84,7 +85,8 @@ final class UndecidedRecords implements IntConsumer {
   /** Returns the outcome that the version on a quorum implies, or null to send the record again. */
   private @Nullable Outcome findOutcome(int index, RecordList stored, int storedIndex) {
     Outcome impliedOutcome = request.findImpliedOutcome(index, stored, storedIndex);
-    if (impliedOutcome != null) {
+    if (impliedOutcome == Outcome.CONFLICT
+        || (impliedOutcome != null && !request.needsOwnQuorum(index))) {
       return impliedOutcome;
     }
     boolean canBeStored =

@@ -81,6 +81,16 @@ final class WriteBatch extends Batch {
     }
 
     @Override
+    public void onPartialConflict(int index, Outcome outcome) {
+      int slot = getSlot(index);
+      if (getRequest(slot) instanceof Request.Write write && write.needsOwnQuorum(getIndex(slot))) {
+        onUndecided(index);
+      } else {
+        onOutcome(index, outcome);
+      }
+    }
+
+    @Override
     public void onUndecided(int index) {
       if (takeRequest(getSlot(index)) instanceof Request.Write request) {
         request.markUndecided(getIndex(getSlot(index)));

@@ -61,6 +61,8 @@ final class WriteChain extends KeyTable.Owner {
     /** Whether a quorum holds its version or a higher one, so that no value of it can still win. */
     private boolean isValueDecided;
 
+    private boolean isResent;
+
     private @Nullable Outcome verdict;
 
     private Entry(Request.Write request, int index) {
@@ -135,6 +137,19 @@ final class WriteChain extends KeyTable.Owner {
       // If the earlier value was rejected, this other one may be the stored value.
       if (outcome != Outcome.CONFLICT || implied != Outcome.CONFLICT) {
         inheritedOutcome = selectOutcome(selectOutcome(implied, outcome), inheritedOutcome);
+      }
+    }
+
+    /** Holds a write that the homes rejected, if it needs their votes for its inherited outcome. */
+    private void holdForResend() {
+      if (verdict == Outcome.CONFLICT
+          && computeOutcome(verdict) != Outcome.CONFLICT
+          && !isResent
+          && request.needsOwnQuorum(index)) {
+        isResent = true;
+        verdict = null;
+        request.markIndeterminate(index);
+        setHeld(true);
       }
     }
 
@@ -291,6 +306,7 @@ final class WriteChain extends KeyTable.Owner {
       if (highestFinished != null) {
         entry.inheritOutcome(highestFinished, Objects.requireNonNull(highestFinished.verdict));
       }
+      entry.holdForResend();
       if (entry.isHeld && nowNanos - entry.request.deadlineNanos >= 0) {
         entry.recordVerdict(hasQuorum(lastOutcome) ? Outcome.OVERLOADED : lastOutcome);
       }
