@@ -114,6 +114,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The testers' scripts against the fixes](measurements/known-bug-scripts.md): current
 - [Low load, RESP and HTTP against release 0.3.0](measurements/low-load-and-gateways-after-the-redesign.md): current
 - [The direct path on one machine](measurements/one-machine.md): current
+- [Overload and new clients after the router's redesign](measurements/overload-after-the-router.md): current
 - [Overload on real processes, as of release 0.3.0](measurements/overload.md): current
 - [Paced against immediate commits and flushes](measurements/pacing.md): current
 - [Valkey and Cassandra on the standard run](measurements/peers.md): current
@@ -218,6 +219,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/cutoffs
 
 - [Late readings imported with `--time-format` missed the open cut-off](bugs/cutoffs/imported-backfill-missed-the-cutoff.md): fixed
+- [A write was acknowledged as `SUPERSEDED`, but no quorum had taken it for the cut-off](bugs/cutoffs/inferred-outcome-missed-the-cutoff.md): fixed
 - [`export --keys` matched no key of some saved spreadsheets](bugs/cutoffs/key-files-from-spreadsheets.md): fixed
 - [One node that was short of memory failed the daily cut-off](bugs/cutoffs/one-short-home-failed-the-daily-cutoff.md): fixed
 - [A change of the schedule could lose the day's cut-off](bugs/cutoffs/rescheduling-lost-the-daily-cutoff.md): fixed
