@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.ring.Ring;
 import io.lumen.simulation.SimulatedDisk;
 import io.lumen.simulation.Simulation;
 import java.util.random.RandomGenerator;
@@ -12,8 +13,12 @@ import java.util.random.RandomGenerator;
 /**
  * The directory of a lost home, which returns after the recovery while its meters are in use.
  * Checks V4: by the time that it exits or votes, a quorum has each of its versions or a higher one.
+ * If the forced recovery has skipped its epoch, it must instead report ABANDONED_RING, not vote,
+ * and keep each version.
  */
 final class ReturningDirectory implements NodeListener {
+  private static final long ABANDONMENT_CHECK_NANOS = SECONDS.toNanos(30);
+
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final SimulatedNode owner;
@@ -59,13 +64,44 @@ final class ReturningDirectory implements NodeListener {
     cluster.getListeners().remove(this);
     cluster.waitUntil(
         "the returned directory of %s exits or votes".formatted(owner),
-        () -> isNameFree ? cluster.isVotingInLatestRing(machine) : machine.isRetired());
+        () ->
+            hasSkippedEpoch(machine)
+                || (isNameFree ? cluster.isVotingInLatestRing(machine) : machine.isRetired()));
+    if (hasSkippedEpoch(machine)) {
+      checkAbandonment(machine);
+      machine.retire();
+      cluster.waitUntilStable();
+      return;
+    }
     cluster.waitUntilStable();
     for (Meter meter : cluster.getMeters().getAll()) {
       String occasion = "after the return of the directory of " + owner;
       cluster.getDurability().check(Invariant.V4, meter, content.getVersion(meter), occasion);
       meter.recordAcknowledgement(content.getVersion(meter), cluster.getSimulation().getNanos());
     }
+  }
+
+  /** Returns whether the ring of {@code machine} is no ancestor of the cluster's latest ring. */
+  private boolean hasSkippedEpoch(SimulatedNode machine) {
+    Ring ring = machine.isRunning() ? machine.getContext().currentRing.getRing() : null;
+    return ring != null && !cluster.getRings().getLatest().descendsFrom(ring);
+  }
+
+  private void checkAbandonment(SimulatedNode machine) {
+    cluster.waitUntil(
+        "the returned directory of %s reports ABANDONED_RING".formatted(owner),
+        () -> RepeatedRecoveryScenario.reportsAbandonedRing(machine));
+    Invariant.V4.check(
+        !cluster
+            .getSimulation()
+            .runUntil(() -> !machine.isRunning() || machine.isVoting(), ABANDONMENT_CHECK_NANOS),
+        "the directory of %s exits or votes with an abandoned ring",
+        owner);
+    StoreContent remainingContent = cluster.getMeters().inspect(machine.getNode().getStore());
+    Invariant.V4.check(
+        remainingContent.versions().equals(content.versions()),
+        "the records of the directory of %s changed under an abandoned ring",
+        owner);
   }
 
   private void interruptWriteBack(SimulatedNode machine) {

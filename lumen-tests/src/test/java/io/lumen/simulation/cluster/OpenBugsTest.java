@@ -139,6 +139,26 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
+  /** A node moves to an address that cannot reach one co-replica. In the control, it can. */
+  @Test
+  void restartAtABlockedAddressDoesNotVote() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          saveRecords(createRecord(1, 1));
+          Address address = cluster.createAddress("moved");
+          if (!isControl) {
+            cluster
+                .getNetwork()
+                .partitionOneWay(List.of(address), List.of(getNode(2).getAddress()));
+          }
+          getNode(0).moveTo(address);
+          getNode(0).start();
+          runForSeconds(70);
+          return getNode(0).getNode().getActivity().contains("waiting for a connection to node-2");
+        });
+  }
+
   /** In the control, the third node keeps its disk. */
   @Test
   void restartOfAllNodesWaitsForAReplacedDisk() {

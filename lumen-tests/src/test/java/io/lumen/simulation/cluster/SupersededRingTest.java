@@ -15,6 +15,7 @@ import io.lumen.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -81,6 +82,20 @@ class SupersededRingTest extends RingChangeFixture {
     assertAllMetersReadable();
   }
 
+  /** {@link ReturningDirectory} checks that it does not vote, and that it keeps each version. */
+  @Test
+  void returnedDirectoryWithASkippedEpochKeepsItsRecords() {
+    List<SimulatedNode> lostNodes = chooseEpochInTwoRacks(3);
+    var directory = new ReturningDirectory(cluster, lostNodes.getFirst());
+    eraseDisks(lostNodes);
+    cluster.getOperator().recover();
+    cluster.waitUntilStable();
+
+    directory.returnAndCheck();
+
+    assertAllMetersReadable();
+  }
+
   private void assertReturningMachinesServeNothing() {
     for (SimulatedNode machine : returningMachines) {
       assertThat(RepeatedRecoveryScenario.reportsAbandonedRing(machine)).isTrue();
@@ -94,7 +109,8 @@ class SupersededRingTest extends RingChangeFixture {
     }
   }
 
-  private void loseTwoRacks(int nodeCount) {
+  /** Returns the nodes that hold the epoch. */
+  private List<SimulatedNode> chooseEpochInTwoRacks(int nodeCount) {
     startCluster(nodeCount);
     addMeters(60);
     runForSeconds(1);
@@ -107,6 +123,11 @@ class SupersededRingTest extends RingChangeFixture {
     assertThat(runCommand(getNode(0), FrameType.SET_MAINTENANCE, window.toBuffer()).status())
         .isEqualTo(Status.OK);
     runForSeconds(1);
+    return lostNodes;
+  }
+
+  private void loseTwoRacks(int nodeCount) {
+    List<SimulatedNode> lostNodes = chooseEpochInTwoRacks(nodeCount);
     for (SimulatedNode node : lostNodes) {
       var machine =
           new SimulatedNode(
@@ -114,6 +135,10 @@ class SupersededRingTest extends RingChangeFixture {
       machine.getDisk().restore(node.getDisk().takeSnapshot());
       returningMachines.add(machine);
     }
+    eraseDisks(lostNodes);
+  }
+
+  private void eraseDisks(List<SimulatedNode> lostNodes) {
     lostNodes.forEach(node -> cluster.getDurability().loseDisk(node, SimulatedDisk::erase));
     lostNodes.stream().skip(2).forEach(SimulatedNode::retire);
     cluster.getRings().abandonLatest();
