@@ -340,6 +340,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [`abort-change` of a recovery exited with 1, and the next `recover` reported that abort](bugs/recovery/abort-of-recovery-fails.md): fixed
 - [An evicted node refuses to start after an aborted recovery and a replacement](bugs/recovery/aborted-recovery-blocks-evicted-node.md): fixed
 - [An aborted replacement of a recovery's survivor replaced later writes](bugs/recovery/aborted-replacement-rejoins-after-recovery.md): fixed
+- [The simulator expected a directory with an abandoned ring to exit or vote](bugs/recovery/checker-expects-abandoned-directory-to-rejoin.md): fixed
 - [An outdated copy kept the partitions that its origin had dropped and regained](bugs/recovery/copy-keeps-regained-partitions.md): fixed
 - [A copy of a directory that had stored its own replacement keeps its records](bugs/recovery/copy-of-resumed-directory-keeps-records.md): fixed
 - [A given-up directory without a readable ring replaced later writes](bugs/recovery/damaged-given-up-disk-rejoins.md): fixed
@@ -409,6 +410,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Two seeds fail P9 after a catch-up on a full disk](bugs/restart/omission-outlasts-a-full-disk.md): fixed
 - [After partial restarts, the cluster did not form without its seed](bugs/restart/partial-restart-forgets-addresses.md): fixed
 - [A copy of a disk that voted on some replica sets was no evidence against its original](bugs/restart/partly-voting-copy-is-exempt.md): fixed
+- [A node that restarts at an address that cannot reach a co-replica does not vote](bugs/restart/restart-at-blocked-address-does-not-vote.md): open
 - [A restart beside a home with blocked TCP left two healthy homes without a quorum](bugs/restart/restart-beside-blocked-home.md): fixed
 - [A restart beside a home that sends but does not receive left their keys unavailable](bugs/restart/restart-beside-one-way-partition.md): open
 - [After a restart of all nodes, the others wait 15 s for a disk that has been replaced](bugs/restart/restart-waits-for-replaced-disk.md): open
