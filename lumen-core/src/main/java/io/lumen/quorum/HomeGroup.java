@@ -141,6 +141,11 @@ public final class HomeGroup {
     return findMask(peer -> peer.link.isEstablished());
   }
 
+  /** Returns the homes that were unresponsive at the last {@link #refresh}, and still are. */
+  int findUnresponsiveMask() {
+    return findMask(peer -> peer.isUnresponsive(refreshNanos));
+  }
+
   private int getFullMask() {
     return findMask(PeerState::isFull);
   }
@@ -173,6 +178,18 @@ public final class HomeGroup {
   public boolean hasCapacity(int writableMask) {
     int fullMask = getFullMask();
     return fullMask == 0 || isQuorum(writableMask & getCandidateMask() & ~fullMask);
+  }
+
+  /**
+   * Returns {@code homeMask} without its unresponsive homes if the others may refuse records. A
+   * refusal is certain only once every home with a copy has refused it, which those cannot do.
+   */
+  public int removeUnresponsiveHomesIfFull(int homeMask) {
+    if (hasCapacity(homeMask)) {
+      return homeMask;
+    }
+    int responsiveMask = homeMask & ~findUnresponsiveMask();
+    return isQuorum(responsiveMask) ? responsiveMask : homeMask;
   }
 
   /** Returns whether new keys would be refused, but a handshake or probe may be about to end. */

@@ -133,6 +133,10 @@ public final class PeerState {
         && connectingNanos < maxAgeNanos;
   }
 
+  boolean isUnresponsive(long nowNanos) {
+    return link.getSilenceNanos(nowNanos) > UNRESPONSIVE_NANOS;
+  }
+
   boolean isFull() {
     return capacity != Capacity.ANY_RECORD;
   }
@@ -142,7 +146,7 @@ public final class PeerState {
     if (!link.isEstablished()) {
       connectionNumber = 0;
       status = link.isOpening(nowNanos) ? Status.PENDING : Status.UNAVAILABLE;
-    } else if (link.getSilenceNanos(nowNanos) > UNRESPONSIVE_NANOS) {
+    } else if (isUnresponsive(nowNanos)) {
       status = Status.UNAVAILABLE;
     } else if (connectionNumber != link.getConnectionNumber()) {
       status = Status.PENDING;

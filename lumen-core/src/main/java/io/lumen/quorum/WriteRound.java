@@ -87,6 +87,12 @@ public final class WriteRound extends Round {
     }
   }
 
+  /** After a quorum of votes, only refused records remain, and they need a further vote. */
+  @Override
+  public boolean canSucceed() {
+    return super.canSucceed() && (getPendingMask() & ~homes.findUnresponsiveMask()) != 0;
+  }
+
   @Override
   void acceptVote(int homeIndex, ByteBuffer body) {
     appliedMask |= 1 << homeIndex;

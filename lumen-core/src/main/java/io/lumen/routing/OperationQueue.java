@@ -347,7 +347,8 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private int selectHomes(Operation operation, long nowNanos) {
     if (kind.isWrite()) {
       int writableMask = destination.coordinator().findWritableMask(homes);
-      return operation.isResend() ? writableMask : homes.removeLaggingHomes(writableMask, nowNanos);
+      return homes.removeUnresponsiveHomesIfFull(
+          operation.isResend() ? writableMask : homes.removeLaggingHomes(writableMask, nowNanos));
     }
     return operation.isResend() || kind == OperationKind.LISTING
         ? homes.getVotingMask()

@@ -106,6 +106,7 @@ final class ReplicaSetState {
     boolean isOverdue =
         !preferred.isVoting() && preferred.getOutageNanos(nowNanos) > MAX_CONNECT_WAIT_NANOS;
     return preferred.getLink().hasFailed()
+        || preferred.getStatus() == PeerState.Status.UNAVAILABLE
         || preferred.isSuspected()
         || (nowNanos - standbyConnectNanos >= 0 && links.tryAdmitSpareLinks(nowNanos))
         || ((areStandbyLinksRequested || isOverdue) && links.tryAdmitOptionalLinks(nowNanos));

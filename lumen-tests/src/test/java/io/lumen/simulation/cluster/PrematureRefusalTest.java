@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.ring.Member;
 import io.lumen.simulation.FrameRule;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,6 +124,59 @@ class PrematureRefusalTest extends RingChangeFixture {
     cluster.getSimulation().schedule(MILLISECONDS.toNanos(2000), () -> holds.release(rules));
 
     assertNewKeyIsSaved();
+  }
+
+  /** An unanswered write holds the later writes of its key, which may need no capacity. */
+  @Test
+  void writeThatTwoHomesRefuseDoesNotWaitForAnUnresponsiveThird() {
+    startClusterWithFullHome(0);
+    getNode(1).restartWithMemoryLimit(1);
+    cluster.waitUntilStable();
+    client = getNode(0).getGateway();
+    // This write shows the coordinator that two homes are full.
+    assertThat(writeMeter(cluster.getMeters().add("first"))).isNotEqualTo(Outcome.SAVED);
+    runForSeconds(1);
+    getNode(2).powerOff();
+    long startNanos = cluster.getSimulation().getNanos();
+
+    // Only the first of these writes is sent to the third home.
+    assertThat(writeMeter(cluster.getMeters().add("second"))).isEqualTo(Outcome.TIMEOUT);
+    assertThat(writeMeter(cluster.getMeters().add("third"))).isEqualTo(Outcome.OVERLOADED);
+
+    assertThat(cluster.getSimulation().getNanos() - startNanos)
+        .isLessThan(MILLISECONDS.toNanos(3000));
+  }
+
+  /** All sets share the only node of the third rack, which some of the clients prefer. */
+  @Test
+  void firstWriteOfASetIsSavedWhenItsPreferredHomeIsAlreadyUnresponsive() {
+    startCluster(5);
+    Meter firstMeter = cluster.getMeters().add("first");
+    Meter otherMeter =
+        IntStream.range(0, 100)
+            .mapToObj(index -> cluster.getMeters().add("other-" + index))
+            .filter(meter -> countSharedHomes(firstMeter, meter) == 1)
+            .findFirst()
+            .orElseThrow();
+
+    for (int index = 0; index < 8; index++) {
+      client = cluster.addForwardingClient();
+      assertThat(writeMeter(firstMeter)).isEqualTo(Outcome.SAVED);
+      cluster
+          .getNetwork()
+          .partition(List.of(client.getAddress()), List.of(getNode(2).getAddress()));
+      assertThat(writeMeter(firstMeter)).isEqualTo(Outcome.SAVED);
+      runForSeconds(3);
+
+      assertThat(writeMeter(otherMeter)).isEqualTo(Outcome.SAVED);
+    }
+  }
+
+  private long countSharedHomes(Meter left, Meter right) {
+    List<Member> leftHomes = getRing().getReplicaSet(left.partition).homes();
+    return getRing().getReplicaSet(right.partition).homes().stream()
+        .filter(leftHomes::contains)
+        .count();
   }
 
   private void startClusterWithFullHome(int fullIndex) {
