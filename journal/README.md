@@ -124,6 +124,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Lumen, Valkey Cluster and Cassandra, in release 0.2.0](measurements/release-0.2.0-peers.md): current
 - [Performance on one machine, in release 0.2.0](measurements/release-0.2.0-performance.md): current
 - [Scale, in release 0.2.0](measurements/release-0.2.0-scale.md): current
+- [Three saturated nodes with 4 CPUs each](measurements/saturated-nodes-with-four-cpus.md): current
 - [CPU per write](measurements/speed.md): current
 - [A large log and a large table](measurements/storage-large-log.md): current
 - [A commit every millisecond](measurements/storage-small-commits.md): current
