@@ -126,6 +126,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Scale, in release 0.2.0](measurements/release-0.2.0-scale.md): current
 - [Three saturated nodes with 4 CPUs each](measurements/saturated-nodes-with-four-cpus.md): current
 - [CPU per write](measurements/speed.md): current
+- [The standard run and 1,000 nodes after the redesign](measurements/standard-run-after-the-redesign.md): current
 - [A large log and a large table](measurements/storage-large-log.md): current
 - [A commit every millisecond](measurements/storage-small-commits.md): current
 - [Aligned against random tokens on 90 processes](measurements/tokens-on-processes.md): current
@@ -468,6 +469,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/routing
 
+- [Five of 2,000 new seeds fail availability or liveness](bugs/routing/five-of-2000-seeds-fail.md): open
 - [An idle router refused new keys for homes that were no longer full](bugs/routing/idle-router-remembers-full-homes.md): fixed
 - [Requests waited for a home that was known to be unresponsive](bugs/routing/requests-wait-for-an-unresponsive-home.md): fixed
 - [A Java scan failed unless the client reached two homes](bugs/routing/scan-needs-links-to-two-homes.md): fixed

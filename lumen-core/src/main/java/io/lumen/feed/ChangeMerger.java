@@ -134,7 +134,8 @@ final class ChangeMerger {
       int offset = getOffset(keyIndex, listIndex);
       if (offset == ABSENT) {
         continue;
-      } else if (Records.compareVersions(list.entries(), offset, records, recordOffset) == 0) {
+      }
+      if (Records.compareVersions(list.entries(), offset, records, recordOffset) == 0) {
         if (!tryLowerTime(records, recordOffset, list.entries(), offset)) {
           return false;
         }

@@ -1,0 +1,26 @@
+# The standard run and 1,000 nodes after the redesign
+
+Status: current.
+
+## The standard run
+
+14e5db3c against 358eb0c, alternately, on an otherwise idle 32-core EPYC VM. Three TLS nodes, 20 M meters, calls of 256, rotating pauses, logs on an ext4 volume in memory, commits of 1.2 to 1.5 ms.
+
+    with_ram_disk measure_one_machine standard:1000000
+
+| Build | Thousands of writes per server CPU-second | Write p50, ms | Client cores | Paused node's write p99; read p99, ms |
+|---|---|---|---|---|
+| Old | 560, 516, 534 | 12.9, 13.0, 12.9 | 2.72, 2.96, 2.81 | 22, 21, 21; 23, 23, 23 |
+| New | 603, 584, 585 | 8.6, 8.8, 8.7 | 1.97, 2.01, 2.00 | 17, 17, 20; 24, 24, **38** |
+| Ratio of the medians (goal) | 1.10 (1.5) | 0.67 (0.55) | 0.71 (0.6) | |
+
+All three goals are missed, and one new run missed the 25 ms for reads.
+
+## 1,000 small nodes
+
+One run of the tarball of 14e5db3c on 32 cores, with logs on the disk. `cluster start --nodes 1000 --profile small` took 110 s and 51 GB. Then at once:
+
+    lumen bench --meters 810000 --write-rate 54000 --read-rate 8000 --warmup 10 --duration 60 --fault pause --fault-period 5
+
+It reached 53,989 writes/s, with 6,021 errors in the warm-up and 690 after it, no wrong answer and no `DOWN` verdict. Write p50 was 1.8 s and p99 4.9 s. The nodes used 28 cores, and a commit took 15 ms.
+358eb0c had 2.0 M errors and 44% of the rate on another such machine; it was not repeated here. The goal, no error and a p99 under 1 s, is missed.
