@@ -105,10 +105,10 @@ public final class Mirror {
                 ? Double.POSITIVE_INFINITY
                 : (System.currentTimeMillis() - coveredMillis) / 1e3),
         Metric.createCounter(
-            "lumen_mirror_records", "Records merged into the target", recordCount.sum()),
+            "lumen_mirror_records", "Records merged into the target", recordCount.doubleValue()),
         Metric.createCounter(
             "lumen_mirror_conflicts",
             "Records for whose version the target keeps another value",
-            conflictCount.sum()));
+            conflictCount.doubleValue()));
   }
 }

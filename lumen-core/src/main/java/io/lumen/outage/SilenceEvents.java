@@ -125,6 +125,7 @@ public final class SilenceEvents {
   }
 
   /** Adds the keys that only a read can decide to {@code keys}. */
+  @SuppressWarnings("ByteBufferBackingArray") // Each key wraps a whole array.
   private Slice takeSlice(int partition, Merge merge, RecordList keys) {
     RecordList source = merge.source();
     RecordList target = merge.target();
@@ -187,7 +188,8 @@ public final class SilenceEvents {
       ByteBuffer key = ByteBuffer.wrap(stored.getKey(index));
       if (index >= slice.departedEnd() && !unlistedKeys.remove(key)) {
         continue;
-      } else if (stored.getSequence(index) == Records.ABSENT) {
+      }
+      if (stored.getSequence(index) == Records.ABSENT) {
         listener.onRemoved(stored, index);
       } else if (isRecent(stored.getReceiveTime(index), set.getCutoff(partition))) {
         listener.onReturned(stored, index);

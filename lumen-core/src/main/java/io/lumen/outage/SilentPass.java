@@ -102,6 +102,7 @@ final class SilentPass {
             unused -> runLane(ranges, task), router.getEnvironment().scheduler()::execute);
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage composes the nested future.
   private CompletableFuture<Void> summarizeRange(PartitionRange range) {
     return SilentSummary.request(router, range, query)
         .handle(

@@ -42,6 +42,7 @@ final class PlainRecordParser {
   /** The length of the string that was parsed last. */
   private int stringLength;
 
+  @SuppressWarnings("ByteBufferBackingArray") // A sink's buffer spans its whole array.
   private PlainRecordParser(ByteSink body, RecordList records) {
     this.body = body.getBuffer();
     this.records = records;

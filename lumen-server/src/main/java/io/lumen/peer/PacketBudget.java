@@ -43,7 +43,7 @@ public final class PacketBudget {
         Math.clamp((utilization - UNPACED_UTILIZATION) / (1 - UNPACED_UTILIZATION), 0, 1);
     double targetNanos =
         Math.min(
-            MAX_INTERVAL_NANOS,
+            (double) MAX_INTERVAL_NANOS,
             pressure * pressure * SATURATED_CPU_NANOS_PER_PACKET / Math.max(cpuShare, 0.02));
     double weight = targetNanos > nanosPerPacket ? RISING_SAMPLE_WEIGHT : FALLING_SAMPLE_WEIGHT;
     nanosPerPacket += weight * (targetNanos - nanosPerPacket);

@@ -30,7 +30,7 @@ final class ParallelLoader implements RecordLoader {
   record Run(RecordTable table, long commit, RecordBatch batch, int start, int end) {}
 
   /** Copies of consecutive runs. */
-  private final class Group {
+  private static final class Group {
     final List<Run> runs = new ArrayList<>();
     final List<RecordBatch> batches = new ArrayList<>();
     ByteBuffer buffer = Memory.MAPPED.allocate(MAX_GROUP_BYTES + Memory.HUGE_PAGE_BYTES, true);

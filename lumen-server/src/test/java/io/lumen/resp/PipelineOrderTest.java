@@ -111,6 +111,7 @@ class PipelineOrderTest {
   }
 
   @Example
+  @SuppressWarnings("StringConcatToTextBlock") // The lines end with CRLF.
   void answersResetsDeletesAndTheirReadsInOneRoundTrip() {
     String packetFormat =
         "METER.RESET k%d 40\r\nMETER.PUT k%<d 40:7 v\r\nMETER.DELETE k%<d 40:7\r\n"

@@ -302,7 +302,9 @@ class ReadAheadHandlerTest {
               .toList();
       sendFrames(clients, 60);
       // As a revocation does, from another thread and past the connection.
-      contexts.forEach(ChannelHandlerContext::close);
+      for (ChannelHandlerContext context : contexts) {
+        var _ = context.close();
+      }
       clients.forEach(client -> client.closed.join());
       serverChannels.clear();
     }

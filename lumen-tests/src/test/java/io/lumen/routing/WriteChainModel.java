@@ -243,7 +243,7 @@ final class WriteChainModel {
   private void countVote(int position, List<Outcome> votes, Outcome vote) {
     votes.add(vote);
     if (votes.size() == 2) {
-      endWrite(position, Collections.max(votes, Comparator.comparing(VERDICTS::indexOf)));
+      endWrite(position, Collections.max(votes, Comparator.comparingInt(VERDICTS::indexOf)));
     }
   }
 

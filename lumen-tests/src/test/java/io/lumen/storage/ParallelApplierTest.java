@@ -158,7 +158,7 @@ class ParallelApplierTest {
       for (int count = random.nextInt(300, RecordBatch.MAX_RECORDS + 1); count > 0; count--) {
         byte[] key =
             ("key-" + random.nextInt(random.nextInt(5) == 0 ? 30 : KEY_COUNT)).getBytes(UTF_8);
-        long sequence = 100L * round + 10 * batchIndex + random.nextInt(20);
+        long sequence = 100L * round + 10L * batchIndex + random.nextInt(20);
         int kind = random.nextInt(5000);
         if (kind < 10) {
           records.addDeletion(key, sequence);

@@ -115,10 +115,10 @@ public final class DashboardBenchmark {
                     new byte[200]);
               }
               while (!client.putAll(records).stream().allMatch(Outcome::isAcknowledged)) {
-                Thread.yield();
+                LockSupport.parkNanos(SECONDS.toNanos(1) / 10);
               }
             });
-    silentCount += count / BATCH_SIZE * BATCH_SIZE;
+    silentCount += count - count % BATCH_SIZE;
     return "silent=" + silentCount;
   }
 
