@@ -131,6 +131,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A commit every millisecond](measurements/storage-small-commits.md): current
 - [Aligned against random tokens on 90 processes](measurements/tokens-on-processes.md): current
 - [Generations and the audit log against release 0.3.0](measurements/versions-against-0.3.0.md): current
+- [Where the time goes, on separate machines](measurements/where-the-time-goes.md): current
 
 ## bugs/backup
 
