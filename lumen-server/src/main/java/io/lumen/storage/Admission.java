@@ -278,7 +278,7 @@ public final class Admission {
         purpose == Purpose.OVERWRITE_IN_PLACE ? 0 : getDiskAllowanceBytes(purpose);
     int unloggedBytes = 0;
     for (int index = 0; index < batch.getCount(); index++) {
-      int recordBytes = batch.getOffset(index + 1) - batch.getOffset(index);
+      int recordBytes = batch.getSize(index);
       int tableGrowthBytes = SlabAllocator.getChunkBytes(recordBytes);
       int diskGrowthBytes = recordBytes;
       long entry = table.findEntry(batch, index);

@@ -308,7 +308,7 @@ final class RecordTable {
       RecordBatch batch, int i, SubTable subTable, int slot, long commit, int receiveTime) {
     ByteBuffer source = batch.getBuffer();
     int sourceOffset = batch.getOffset(i);
-    int size = batch.getOffset(i + 1) - sourceOffset;
+    int size = batch.getSize(i);
     int partition = batch.getPartition(i);
     long keyHash = batch.getKeyHash(i);
     PartitionIndex index = getIndex(partition);
