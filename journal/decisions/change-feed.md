@@ -27,6 +27,19 @@ With one interval for each range, a consumer that polls without a pause would ge
 
 A record has the earliest time of the homes that list it. It first had that of the home which sent the values, which was too late after a pause of that home.
 
+## Erasure at the second site
+
+The feed skips a delete that a later reading follows, and a superseded delete changes no entry. The target then sees only an overwrite, which erases nothing.
+So the mirror sends `REQUEST_ERASURE` at its start, and once an hour if it has merged a record. Each home takes that as a delete in all its partitions, so a quorum suffices:
+a home that missed the overwrite or the request erases after its repair. A target with few writes rewrites its log about twice an hour.
+
+| Rejected, by argument | Why |
+|---|---|
+| The feed reports the partitions with a delete, and the mirror requests only those | With a mirror in each direction, a request that counts as a delete circulates for ever. One that does not count misses a third site. |
+| The mirror writes a superseded tombstone, which already causes an erasure | It invents a delete, which a cut-off or a recovery could expose. |
+
+A mirror that stops for good leaves up to one interval unerased. Tests: `ErasureScheduleTest`, `ErasureTest.erasureRequest*` and `MirrorErasureIT`.
+
 ## Measurements
 
 All are from a busy AMD EPYC VM, with TLS, 2 M meters of 200 bytes, and logs in memory.

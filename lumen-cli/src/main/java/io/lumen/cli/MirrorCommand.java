@@ -94,6 +94,14 @@ final class MirrorCommand implements Callable<Integer> {
   Duration interval = Duration.ofSeconds(1);
 
   @Option(
+      names = "--erasure-interval",
+      paramLabel = "DURATION",
+      description =
+          "How often the target erases overwritten values, whose delete the feed may have skipped."
+              + " A target with few writes then rewrites its log. Default: 1h.")
+  Duration erasureInterval = Duration.ofHours(1);
+
+  @Option(
       names = "--metrics-port",
       paramLabel = "PORT",
       description = "Serve /metrics on this port.")
@@ -123,7 +131,7 @@ final class MirrorCommand implements Callable<Integer> {
               sources, target, cursorFile, interval, command.commandLine().getErr()::println);
       HttpServer server = metricsPort == null ? null : serveMetrics(mirror, metricsPort);
       try {
-        mirror.run(trustsGenerations);
+        mirror.run(trustsGenerations, erasureInterval);
       } finally {
         if (server != null) {
           server.stop(0);

@@ -45,8 +45,13 @@ public final class Mirror {
     settings = new FeedFollower.Settings("*", interval, cursorFile);
   }
 
-  /** Runs until it fails, or its thread is interrupted. */
-  public void run(boolean trustsGenerations) throws IOException, InterruptedException {
+  /**
+   * Runs until it fails, or its thread is interrupted.
+   *
+   * @param erasureInterval the shortest time between two erasure requests to the target
+   */
+  public void run(boolean trustsGenerations, Duration erasureInterval)
+      throws IOException, InterruptedException {
     if (sources.getFirst().getClusterId() == target.getClusterId()) {
       throw new IllegalArgumentException("--from and --to name the same cluster");
     } else if (!target.isWriteSupported(Generations.MAX_COUNT + 1, WriterTimes.NONE)) {
@@ -56,6 +61,8 @@ public final class Mirror {
     Optional<FeedProgress> stored = FeedProgress.readFile(cursorFile);
     FeedProgress progress = stored.isPresent() ? stored.get() : createFirstProgress();
     var warnings = new Warnings(printer);
+    var erasures = new ErasureSchedule(erasureInterval, target::requestErasure, warnings);
+    long startNanos = System.nanoTime();
     while (true) {
       FeedProgress.Target origin = progress.target();
       if (origin == null || origin.clusterId() != target.getClusterId()) {
@@ -67,7 +74,11 @@ public final class Mirror {
       current.followFeed(
           new MirrorWriter(
               target, trustsGenerations || origin.wasEmpty(), warnings, recordCount, conflictCount),
-          () -> hasRecovered(origin));
+          () -> {
+            erasures.requestErasureIfDue(
+                Duration.ofNanos(System.nanoTime() - startNanos), recordCount.sum());
+            return hasRecovered(origin);
+          });
       printer.accept("A recovery may have lost records of the target; copying everything again");
       progress =
           FeedProgress.createFirst(

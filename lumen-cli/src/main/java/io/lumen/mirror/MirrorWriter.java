@@ -61,7 +61,6 @@ final class MirrorWriter implements FeedFollower.PageConsumer {
         warnings.warn("Retrying writes to the target: " + e.getMessage());
       }
       if (remaining.size() == 0) {
-        recordCount.add(records.size());
         return;
       }
       Thread.sleep(RETRY_DELAY);
@@ -90,6 +89,7 @@ final class MirrorWriter implements FeedFollower.PageConsumer {
         }
       }
     }
+    recordCount.add(records.size() - failed.size());
     return failed;
   }
 

@@ -1,6 +1,7 @@
 package io.lumen.client;
 
 import io.lumen.feed.ChangeFeed;
+import io.lumen.feed.ErasureRequest;
 import io.lumen.feed.FeedFilter;
 import io.lumen.outage.CountRequest;
 import io.lumen.outage.SilentQuery;
@@ -518,6 +519,17 @@ public final class LumenClient implements AutoCloseable {
     var filter = FeedFilter.create(partitions, Limits.encodeText("pattern", pattern));
     return LifeCycleCalls.translateRefusal(
         submitter.submitQuery(router -> ChangeFeed.readPage(router, cursor, filter, count)));
+  }
+
+  /**
+   * Makes every node erase the overwritten values from its files, as after a delete. It needs the
+   * write role and feature level 4.
+   *
+   * @hidden
+   */
+  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+  public void requestErasure() {
+    ClientEventLoop.await(() -> submitter.submitQuery(ErasureRequest::requestErasure));
   }
 
   private static SilenceFilter createFilter(Duration duration, String pattern) {

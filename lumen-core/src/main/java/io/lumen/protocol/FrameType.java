@@ -174,7 +174,12 @@ public enum FrameType {
    * Intervals with version entries and size limits; the reply has the successors of those versions
    * that are within their limits. It needs level 4.
    */
-  FETCH_STORED_KEYS(Role.PEER);
+  FETCH_STORED_KEYS(Role.PEER),
+  /**
+   * Counts as a delete in each partition of the receiver. The reply is the int32 epoch of those
+   * partitions, once that is durable. It needs level 4.
+   */
+  REQUEST_ERASURE(Role.WRITE);
 
   private final Role requiredRole;
 

@@ -49,7 +49,7 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
           SUMMARIZE_SILENT,
           COUNT_SILENT ->
           new FrameAction(type, name, null, false);
-      case LIST_CHANGES -> new FrameAction(type, name, null, false);
+      case LIST_CHANGES, REQUEST_ERASURE -> new FrameAction(type, name, null, false);
       case REMOVE, CHECK_STOP -> new FrameAction(type, name, request.decodeText(), false);
       case SET_MAINTENANCE -> {
         String nodeName = body.getString();

@@ -36,6 +36,7 @@ import io.lumen.repair.CatchUp;
 import io.lumen.repair.RepairSource;
 import io.lumen.repair.StopPulls;
 import io.lumen.replication.ChangeLister;
+import io.lumen.replication.ErasureHandler;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
@@ -218,6 +219,7 @@ public final class Node implements StatusSource {
             new SilentLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
             new SharedCounts(router),
             new ChangeLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
+            new ErasureHandler(context, voting),
             new SealResolver(context, links.getPool(), sealAcceptor, routerConfig.maxQueuedBytes()),
             sealAcceptor,
             new RepairSource(context, voting, epochFence),

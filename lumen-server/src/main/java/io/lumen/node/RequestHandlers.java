@@ -13,6 +13,7 @@ import io.lumen.repair.RepairSource;
 import io.lumen.repair.StopPulls;
 import io.lumen.replication.Acknowledgements;
 import io.lumen.replication.ChangeLister;
+import io.lumen.replication.ErasureHandler;
 import io.lumen.replication.ForwardedRequests;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
@@ -33,6 +34,7 @@ record RequestHandlers(
     SilentLister silentLister,
     SharedCounts silentCounts,
     ChangeLister changeLister,
+    ErasureHandler erasureHandler,
     SealResolver sealResolver,
     SealAcceptor sealAcceptor,
     RepairSource repairSource,
@@ -62,6 +64,7 @@ record RequestHandlers(
       case LIST_VERSIONS, LIST_KEYED_VERSIONS -> replicaReader.handleListVersions(call, frame);
       case LIST_SILENT, SUMMARIZE_SILENT -> silentLister.handleListSilent(call, frame);
       case LIST_CHANGES -> changeLister.handleListChanges(call, frame);
+      case REQUEST_ERASURE -> erasureHandler.handleRequestErasure(call);
       case COUNT_SILENT -> call.reply(silentCounts.pollCount(frame.body()));
       case RESET ->
           call.refuse("a reset must name its generation; upgrade this client, and every node");

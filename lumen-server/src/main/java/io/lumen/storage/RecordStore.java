@@ -678,7 +678,8 @@ public final class RecordStore implements AutoCloseable {
         || tables.hasUncommittedChanges();
   }
 
-  private void recordDelete(int partition) {
+  /** Requests an erasure, which the co-replicas of {@code partition} repeat after their repair. */
+  public void recordDelete(int partition) {
     eraser.requestErasure();
     deleteCommits.recordDelete(partition, log.getOpenCommit());
   }

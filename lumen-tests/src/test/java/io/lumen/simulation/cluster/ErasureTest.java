@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.allocation.RingChanges;
+import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
+import io.lumen.feed.ErasureRequest;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
@@ -113,6 +115,40 @@ class ErasureTest {
     assertThat(cluster.pollUntil(this::isAnyNodeErasing, MINUTES.toNanos(2)))
         .as("a further erasure without a delete")
         .isFalse();
+  }
+
+  /** The last home misses both the overwrite and the request. */
+  @Test
+  void erasureRequestRemovesAnOverwrittenValueFromEveryDisk() {
+    sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 9, VALUE)));
+    cluster.getSimulation().runFor(SECONDS.toNanos(1));
+    cluster.getNodes().getLast().kill();
+    sendRequest(target -> target.writeRecord(new RecordList().add(KEY, 10, new byte[1])));
+    cluster.getSimulation().runFor(MINUTES.toNanos(10));
+    assertThat(findNodesWithValue()).hasSize(3);
+
+    assertThat(requestErasure()).isNull();
+    cluster.getRunningNodes().forEach(SimulatedNode::powerOff);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.getSimulation().runFor(MINUTES.toNanos(10));
+
+    assertThat(findNodesWithValue()).isEmpty();
+  }
+
+  @Test
+  void erasureRequestFailsWithoutAQuorum() {
+    cluster.getNodes().subList(1, 3).forEach(SimulatedNode::kill);
+
+    assertThat(requestErasure()).hasCauseInstanceOf(LumenException.class);
+  }
+
+  /** Returns the failure of the request, or null. */
+  private Throwable requestErasure() {
+    Gateway gateway = cluster.getRunningNodes().getFirst().getGateway();
+    return cluster.join(
+        CompletableFuture.completedFuture(gateway.router())
+            .thenComposeAsync(ErasureRequest::requestErasure, gateway.thread()::execute)
+            .handle((_, failure) -> failure));
   }
 
   @Test

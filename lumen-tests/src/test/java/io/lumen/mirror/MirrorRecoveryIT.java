@@ -1,0 +1,67 @@
+package io.lumen.mirror;
+
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import io.lumen.client.AdminClient;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.cli.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+
+/** A mirror whose target loses acknowledged records, while the source has no change to send. */
+class MirrorRecoveryIT extends TwoSites {
+  @Test
+  void mirrorCopiesEverythingAfterARecoveryOfTheTarget() throws IOException {
+    writeChanges(north);
+    try (GuideCommand mirror = startMirror("north")) {
+      waitForRound();
+      south.killNodes("node-2");
+      writeChanges(north);
+      waitForRound();
+      south.killNodes("node-0", "node-1");
+      south.eraseNode("node-0");
+      south.eraseNode("node-1");
+      south.startNodes();
+
+      CommandResult.runLumen("recover", "--accept-data-loss", "--seed", formatSeeds(south))
+          .assertSuccess();
+
+      mirror.waitForOutput("copying everything again");
+      waitForRound();
+    }
+    assertThat(listContent(south)).isEqualTo(listContent(north));
+  }
+
+  @Test
+  void mirrorStopsWhenTheTargetIsRebuiltAsAnotherCluster() throws Exception {
+    writeChanges(north);
+    try (GuideCommand mirror = startMirror("north")) {
+      waitForRound();
+      south.killNodes();
+      south.getNodes().forEach(node -> south.eraseNode(node.name()));
+      south.startNodes();
+      try (var admin = new AdminClient(south.getClientOptions())) {
+        await()
+            .atMost(Duration.ofSeconds(90))
+            .ignoreExceptions()
+            .untilAsserted(() -> admin.initialize(3));
+      }
+      south.waitUntilVoting();
+
+      assertThat(mirror.waitForExit()).isOne();
+      assertThat(mirror.readOutput()).contains("cluster");
+    }
+    try (GuideCommand mirror = startMirror("north")) {
+      assertThat(mirror.waitForExit()).isOne();
+      assertThat(mirror.readOutput()).contains("belongs to another target");
+    }
+
+    Files.delete(directory.resolve("north.cursor"));
+    try (GuideCommand _ = startMirror("north")) {
+      waitForRound();
+    }
+    assertThat(listContent(south)).isEqualTo(listContent(north));
+  }
+}
