@@ -1,6 +1,7 @@
 package io.lumen.outage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.LumenException;
 import io.lumen.protocol.ByteSink;
@@ -17,8 +18,9 @@ import java.util.Map;
  * Answers COUNT_SILENT on a node, so that all who ask the same thing share one pass. A caller
  * polls, because a pass can outlast a request, and the node keeps no state for it.
  *
- * <p>Invariant: a caller gets only the result of a pass that began after its first request. Passes
- * are numbered, and its <em>ticket</em> is the number of the last one that had begun by then.
+ * <p>Invariant: a caller gets only the result of a pass that began after its first request, or
+ * within its query's maximum age. Passes are numbered, and its <em>ticket</em> is the number of the
+ * last one that had begun by then.
  */
 public final class SharedCounts {
   /** The ticket of a first request. */
@@ -50,6 +52,7 @@ public final class SharedCounts {
   private static final class Entry {
     boolean isRunning;
     long resultPassNumber;
+    long resultStartNanos;
     ByteBuffer result = Frame.EMPTY_BODY;
   }
 
@@ -71,12 +74,17 @@ public final class SharedCounts {
     }
     if (entry != null
         && entry.resultPassNumber > 0
-        && !isOlderThanTicket(entry.resultPassNumber, ticket)) {
+        && (!isOlderThanTicket(entry.resultPassNumber, ticket)
+            || getNanos() - entry.resultStartNanos < SECONDS.toNanos(query.maxAgeSeconds()))) {
       return entry.result.duplicate().order(ByteOrder.LITTLE_ENDIAN);
     } else if (entry != null && !entry.isRunning) {
       schedulePass(entry, query);
     }
     return createReply(State.PENDING).putLong(ticket).toBuffer();
+  }
+
+  private long getNanos() {
+    return router.getEnvironment().scheduler().getNanos();
   }
 
   private static boolean isOlderThanTicket(long passNumber, long ticket) {
@@ -102,11 +110,13 @@ public final class SharedCounts {
   @SuppressWarnings("FutureReturnValueIgnored") // The entry takes any failure.
   private void startPass(Entry entry, SilentQuery query) {
     long passNumber = ++passCount;
+    long startNanos = getNanos();
     CountingPass.countKeys(router, query)
         .whenComplete(
             (counts, failure) -> {
               entry.isRunning = false;
               entry.resultPassNumber = passNumber;
+              entry.resultStartNanos = startNanos;
               entry.result =
                   (failure == null
                           ? counts.encode(createReply(State.COUNTED))

@@ -75,6 +75,7 @@ public final class HttpService {
       routes =
           Stream.of(
                   new RecordApi(gateway, scheduler::execute, worker).createRoutes(),
+                  new SilentCountApi(worker).createRoutes(),
                   new WatchApi(gateway, worker).createRoutes(),
                   new OperatorApi(node, history, worker).createRoutes())
               .flatMap(List::stream)

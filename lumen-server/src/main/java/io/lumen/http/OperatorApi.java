@@ -67,6 +67,7 @@ final class OperatorApi {
         createFileRoute("/status.js", "status.js", SCRIPT_TYPE),
         createFileRoute("/api.js", "api.js", SCRIPT_TYPE),
         createFileRoute("/lookup.js", "lookup.js", SCRIPT_TYPE),
+        createFileRoute("/silent.js", "silent.js", SCRIPT_TYPE),
         createFileRoute("/notices.js", "notices.js", SCRIPT_TYPE),
         createFileRoute("/view.js", "view.js", SCRIPT_TYPE),
         createFileRoute("/graphics.js", "graphics.js", SCRIPT_TYPE),

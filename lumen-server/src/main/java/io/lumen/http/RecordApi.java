@@ -14,8 +14,6 @@ import io.lumen.gateway.Backend;
 import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.http.Route.Request;
-import io.lumen.outage.PrefixCounts;
-import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
@@ -76,7 +74,6 @@ final class RecordApi {
         new Route(POST, recordPath + RESET_SUFFIX, Role.WRITE, 0, this::resetRecord),
         new Route(GET, "/v1/meters:locate", Role.READ, 0, this::locateKey),
         new Route(GET, "/v1/meters:silent", Role.READ, 0, this::scanSilent),
-        new Route(GET, "/v1/meters:silentCount", Role.READ, 0, this::countSilent),
         new Route(POST, "/v1/meters:batchGet", Role.READ, MAX_REQUEST_BYTES, this::getBatch),
         new Route(POST, "/v1/meters:batchPut", Role.WRITE, MAX_REQUEST_BYTES, this::putBatch),
         new Route(GET, "/v1/meters", Role.READ, 0, this::scanRecords));
@@ -286,29 +283,6 @@ final class RecordApi {
   private CompletableFuture<Response> scanSilent(Request request) {
     var query = new Query(request.head());
     return scanPage(request, query, query.takeSilenceFilter());
-  }
-
-  private CompletableFuture<Response> countSilent(Request request) {
-    var query = new Query(request.head());
-    var silentQuery =
-        new SilentQuery(query.takeSilenceFilter(), query.takeInteger("prefix_length", 0));
-    query.checkAllTaken();
-    return request
-        .account()
-        .backend
-        .countSilent(silentQuery)
-        .thenCompose(counts -> encodeCounts(request, counts));
-  }
-
-  /** The viewers share the counts, so only the reply needs memory. */
-  private CompletableFuture<Response> encodeCounts(Request request, PrefixCounts counts) {
-    int byteCount = RecordJson.estimateBytes(counts);
-    return request
-        .admission()
-        .acquire(request.account().reads, byteCount, Quota.MIXED_SETS)
-        .thenApplyAsync(
-            _ -> Response.encodeJson(byteCount, json -> RecordJson.writeCounts(json, counts)),
-            selectExecutor(byteCount));
   }
 
   /** Returns a page of records, or with a {@code filter} one of silent keys. */

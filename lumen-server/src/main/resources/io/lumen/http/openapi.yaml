@@ -161,6 +161,7 @@ paths:
         - {name: seconds, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
         - {name: match, in: query, description: A glob for the keys., schema: {type: string, default: "*"}}
         - {name: prefix_length, in: query, description: In bytes., schema: {type: integer, minimum: 0, maximum: 256, default: 0}}
+        - {name: max_age, in: query, description: A count or failure that began this many seconds ago is accepted., schema: {type: integer, minimum: 0, maximum: 3600, default: 0}}
       responses:
         "200":
           description: The total, and up to 50,000 prefixes in ascending order.
@@ -382,6 +383,22 @@ paths:
     get:
       operationId: getMetrics
       summary: Prometheus metrics
+      responses:
+        "200":
+          description: The text exposition format.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Failure"}
+  /metrics/silent:
+    get:
+      operationId: getSilentMetrics
+      summary: The counts of /v1/meters:silentCount, as Prometheus metrics
+      parameters:
+        - {name: seconds, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: match, in: query, description: A glob for the keys., schema: {type: string, default: "*"}}
+        - {name: prefix_length, in: query, description: In bytes., schema: {type: integer, minimum: 0, maximum: 256, default: 0}}
+        - {name: max_age, in: query, description: In seconds., schema: {type: integer, minimum: 0, maximum: 3600, default: 30}}
       responses:
         "200":
           description: The text exposition format.

@@ -2,6 +2,7 @@
 
 import { ConnectionError, UnauthorizedError, discardToken, fetchJson, storeToken, stripStoredToken } from './api.js';
 import { lookUpKey, repeatUnansweredLookup } from './lookup.js';
+import { refreshSilentCount } from './silent.js';
 import { renderPage, renderUnknownState } from './view.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
@@ -73,6 +74,7 @@ async function refresh() {
     showError('');
     main.hidden = false;
     repeatUnansweredLookup();
+    refreshSilentCount();
   } catch (error) {
     if (error instanceof UnauthorizedError) {
       if (stripStoredToken()) {

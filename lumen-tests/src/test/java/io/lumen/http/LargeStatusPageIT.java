@@ -302,6 +302,7 @@ class LargeStatusPageIT {
           case "/v1/ring" -> mapper.writeValueAsBytes(createRing());
           case "/v1/status/history" ->
               mapper.writeValueAsBytes(createHistory(isFirstPoll ? SAMPLE_COUNT : 0));
+          case "/v1/meters:silentCount" -> mapper.writeValueAsBytes(Map.of("count", 10_000_000));
           default -> readResource(exchange, path.equals("/") ? "index.html" : path.substring(1));
         };
     try (exchange) {

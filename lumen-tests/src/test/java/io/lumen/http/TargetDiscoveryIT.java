@@ -66,6 +66,7 @@ class TargetDiscoveryIT {
 
   private void checkTargets(LocalCluster cluster) {
     waitForNodes("lumen_in_ring == 1", "node-0", "node-1", "node-2", "node-3");
+    waitForNodes("max(lumen_silent_meters) == 0", "");
     cluster.addNode();
     waitForNodes("lumen_in_ring == 1", "node-0", "node-1", "node-2", "node-3", "node-4");
     waitForNodes("lumen_build_info{rack='rack-1', version=~'[0-9].+'}", "node-1", "node-4");
@@ -78,7 +79,7 @@ class TargetDiscoveryIT {
     try (var admin = new AdminClient(cluster.getClientOptions())) {
       await().atMost(TIMEOUT).until(() -> admin.requestRemoval("node-3").isEmpty());
     }
-    waitForNodes("up", "node-0", "node-1", "node-2", "node-4");
+    waitForNodes("up{job='lumen'}", "node-0", "node-1", "node-2", "node-4");
     waitForNodes(NOT_SCRAPED_ALERT);
   }
 

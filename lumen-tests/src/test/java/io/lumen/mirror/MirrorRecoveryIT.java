@@ -1,13 +1,13 @@
 package io.lumen.mirror;
 
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
-import io.lumen.client.AdminClient;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.lumen.cli.CommandResult;
+import io.lumen.client.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** A mirror whose target loses acknowledged records, while the source has no change to send. */
