@@ -1,5 +1,6 @@
 package io.lumen.backup;
 
+import java.io.Reader;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ final class CsvRowParser implements RowParser {
 
   private record Header(int lineIndex, char delimiter, List<String> labels) {}
 
+  private final Header firstHeader;
   private final CsvCellReader cellReader;
 
   /** What each cell of a row holds; null for a column that is not ours. */
@@ -27,15 +29,39 @@ final class CsvRowParser implements RowParser {
   private int exportHeaderCount;
 
   CsvRowParser(BufferedReader reader, Consumer<String> notices) throws IOException {
-    Header header = skipToHeader(reader);
-    int skippedLineCount = header.lineIndex();
+    firstHeader = skipToHeader(reader);
+    int skippedLineCount = firstHeader.lineIndex();
     if (skippedLineCount > 0) {
       notices.accept(
           "The header is on line %d; the lines above it are skipped."
               .formatted(skippedLineCount + 1));
     }
-    setHeader(header.labels());
-    cellReader = new CsvCellReader(reader, header.delimiter(), skippedLineCount, header.labels());
+    setHeader(firstHeader.labels());
+    cellReader =
+        new CsvCellReader(reader, firstHeader.delimiter(), skippedLineCount, firstHeader.labels());
+  }
+
+  private CsvRowParser(CsvRowParser predecessor, Reader reader, long precedingLineCount)
+      throws IOException {
+    firstHeader = predecessor.firstHeader;
+    columns = predecessor.columns;
+    sequenceIndex = predecessor.sequenceIndex;
+    cellReader =
+        new CsvCellReader(reader, firstHeader.delimiter(), precedingLineCount, firstHeader.labels());
+  }
+
+  /** Creates a parser for later rows of the file, which begins with this one's current header. */
+  CsvRowParser createSuccessor(Reader reader, long precedingLineCount) throws IOException {
+    return new CsvRowParser(this, reader, precedingLineCount);
+  }
+
+  boolean hasSameColumns(CsvRowParser other) {
+    return Arrays.equals(columns, other.columns);
+  }
+
+  /** Returns the number of lines above the first header. The constructor consumes only those. */
+  int getSkippedLineCount() {
+    return firstHeader.lineIndex();
   }
 
   private static Header skipToHeader(BufferedReader reader) throws IOException {

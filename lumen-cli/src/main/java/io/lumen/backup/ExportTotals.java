@@ -45,6 +45,15 @@ final class ExportTotals {
 
   /** Adds a record whose lumen_generation cell is {@code generationText}. */
   void addRecord(BackupRecord record, String generationText) {
+    addChecksum(computeChecksum(record, generationText));
+  }
+
+  void addChecksum(int recordChecksum) {
+    recordCount++;
+    checksum += recordChecksum;
+  }
+
+  static int computeChecksum(BackupRecord record, String generationText) {
     Reading reading = record.reading();
     var crc = new CRC32C();
     crc.update(
@@ -63,8 +72,7 @@ final class ExportTotals {
     if (record.isUnconverted()) {
       crc.update(("," + BackupRecord.UNCONVERTED_LABEL).getBytes(US_ASCII));
     }
-    recordCount++;
-    checksum += (int) crc.getValue();
+    return (int) crc.getValue();
   }
 
   void addTotals(ExportTotals other) {

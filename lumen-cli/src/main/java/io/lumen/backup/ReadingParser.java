@@ -89,13 +89,13 @@ public record ReadingParser(
           notices.accept(TotalsRowFilter.formatNotice(lineNumber));
           continue;
         }
-        BackupRecord record = VersionCells.parseRow(row);
+        BackupRecord record = row.getRecord();
         if (isPlainCsv) {
           ColumnMapping.checkNotRounded(
               Column.KEY.label, Objects.requireNonNull(row.findCell(Column.KEY)));
         }
         totalsFilter.addSequence(record.reading().sequence());
-        truncationCheck.addRow(row, record);
+        truncationCheck.addRow(row);
         if (!record.isAbsentKey()) {
           consumer.accept(record, lineNumber);
         }
@@ -117,7 +117,7 @@ public record ReadingParser(
         return new JsonRowParser(reader, mapping);
       }
       return mapping == null
-          ? new CsvRowParser(reader, notices)
+          ? new ParallelCsvParser(reader, notices, ParallelCsvParser.CHUNK_CHARS)
           : new MappedCsvRowParser(reader, mapping, notices);
     } catch (IllegalArgumentException e) {
       throw createFailure(1, e);

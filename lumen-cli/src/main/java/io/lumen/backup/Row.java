@@ -27,6 +27,11 @@ final class Row {
   /** Whether the sequence is the later instant of a local time that occurs twice. */
   boolean hasRepeatedTime;
 
+  /** The results of {@link #getRecord} and {@link #getChecksum}. */
+  private @Nullable BackupRecord record;
+
+  private int checksum;
+
   Row(long lineNumber) {
     this.lineNumber = lineNumber;
   }
@@ -70,6 +75,33 @@ final class Row {
       throw new IllegalArgumentException(column.label + " appears twice");
     }
     cells[column.ordinal()] = text;
+  }
+
+  /** Does the work of {@link #getRecord} on this thread. That method reports a failure. */
+  void tryConvertCells() {
+    try {
+      convertCells();
+    } catch (IllegalArgumentException e) {
+      record = null;
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if a cell is missing, malformed or too large. */
+  BackupRecord getRecord() {
+    return record != null ? record : convertCells();
+  }
+
+  /** Returns the record's part of the {@link ExportTotals}, after {@link #getRecord}. */
+  int getChecksum() {
+    return checksum;
+  }
+
+  private BackupRecord convertCells() {
+    BackupRecord converted = VersionCells.parseRow(this);
+    checksum =
+        ExportTotals.computeChecksum(converted, GenerationCells.getChecksumText(this, converted));
+    record = converted;
+    return converted;
   }
 
   /** Throws {@link IllegalArgumentException} if a cell is missing, malformed or too large. */

@@ -31,8 +31,8 @@ final class TruncationCheck {
     }
   }
 
-  void addRow(Row row, BackupRecord record) {
-    actualTotals.addRecord(record, GenerationCells.getChecksumText(row, record));
+  void addRow(Row row) {
+    actualTotals.addChecksum(row.getChecksum());
     String cell = row.findCell(Column.LUMEN_EXPORT);
     if (cell == null) {
       return;
