@@ -1,8 +1,8 @@
 package io.lumen.backup;
 
-import java.io.Reader;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Reader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -47,7 +47,8 @@ final class CsvRowParser implements RowParser {
     columns = predecessor.columns;
     sequenceIndex = predecessor.sequenceIndex;
     cellReader =
-        new CsvCellReader(reader, firstHeader.delimiter(), precedingLineCount, firstHeader.labels());
+        new CsvCellReader(
+            reader, firstHeader.delimiter(), precedingLineCount, firstHeader.labels());
   }
 
   /** Creates a parser for later rows of the file, which begins with this one's current header. */

@@ -73,7 +73,8 @@ class ParallelCsvParserTest {
     List<String> results = new ArrayList<>();
     try {
       for (Row row = parser.readRow(); row != null; row = parser.readRow()) {
-        results.add(row.lineNumber + " " + Arrays.stream(Column.values()).map(row::findCell).toList());
+        results.add(
+            row.lineNumber + " " + Arrays.stream(Column.values()).map(row::findCell).toList());
       }
       results.add("exportHeaderCount=" + parser.getExportHeaderCount());
     } catch (JsonProcessingException e) {
