@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Prints the median latency of single writes, 15 ms apart, before and after the JIT compiler has
- * compiled the client. Usage: {@code java -cp lumen-client.jar LoneWrite.java SEED
+ * compiled the client, and the mean of the sequential writes in between. Usage: {@code java -cp lumen-client.jar LoneWrite.java SEED
  * CREDENTIALS_DIRECTORY}
  */
 public class LoneWrite {
@@ -22,10 +22,14 @@ public class LoneWrite {
     var options = ClientOptions.forSeeds(arguments[0]).withCredentials(credentials);
     try (LumenClient client = LumenClient.connect(options)) {
       double coldMillis = measureMedianMillis(client);
+      int writeCount = 0;
       for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < WARM_UP_NANOS; ) {
         measureWriteNanos(client);
+        writeCount++;
       }
-      System.out.printf("cold_p50=%.2f p50=%.2f%n", coldMillis, measureMedianMillis(client));
+      System.out.printf(
+          "cold_p50=%.2f sequential_mean=%.2f p50=%.2f%n",
+          coldMillis, WARM_UP_NANOS / 1e6 / writeCount, measureMedianMillis(client));
     }
   }
 

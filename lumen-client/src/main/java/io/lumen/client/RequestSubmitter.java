@@ -1,5 +1,6 @@
 package io.lumen.client;
 
+import io.lumen.routing.SequentialWriteDetector;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
@@ -26,6 +27,9 @@ final class RequestSubmitter {
   /** The least charge of a record, for the memory with which a router orders it. */
   private static final int MIN_WRITE_BYTES = 128;
 
+  private static final ThreadLocal<SequentialWriteDetector> SEQUENTIAL_WRITE_DETECTOR =
+      ThreadLocal.withInitial(SequentialWriteDetector::new);
+
   private final Backpressure writeBackpressure;
   private final Backpressure readBackpressure;
   final WorkerPool workers;
@@ -50,9 +54,14 @@ final class RequestSubmitter {
           .thenApply(refusals -> checkRole(startNanos, refusals));
     }
     AssignedWrite write = assignWorkers(records);
+    SequentialWriteDetector detector = SEQUENTIAL_WRITE_DETECTOR.get();
     return write
-        .startCalls(records.size())
-        .whenComplete((outcomes, failure) -> workers.keyRanges.releaseKeys(write.assignment()))
+        .startCalls(records.size(), detector.startWrite(records.size()))
+        .whenComplete(
+            (outcomes, failure) -> {
+              detector.finishWrite();
+              workers.keyRanges.releaseKeys(write.assignment());
+            })
         .thenApply(
             outcomes -> {
               writes.recordWrite(startNanos, outcomes);
@@ -205,9 +214,9 @@ final class RequestSubmitter {
 
   /** A write as one call for each worker that has some of its keys. */
   private record AssignedWrite(KeyRanges.Assignment assignment, List<AdmittedCall> calls) {
-    CompletableFuture<Outcome[]> startCalls(int recordCount) {
+    CompletableFuture<Outcome[]> startCalls(int recordCount, boolean isAwaited) {
       if (calls.size() == 1) {
-        return calls.get(0).startWrite(recordCount);
+        return calls.get(0).startWrite(recordCount, isAwaited);
       }
       var outcomes = new Outcome[recordCount];
       var futures = new CompletableFuture<?>[calls.size()];
@@ -215,7 +224,7 @@ final class RequestSubmitter {
         AdmittedCall call = calls.get(callIndex);
         int[] indexes = Objects.requireNonNull(call.indexes);
         futures[callIndex] =
-            call.startWrite(indexes.length)
+            call.startWrite(indexes.length, isAwaited)
                 .thenAccept(result -> scatterOutcomes(result, indexes, outcomes));
       }
       return CompletableFuture.allOf(futures).thenApply(unused -> outcomes);
@@ -280,18 +289,18 @@ final class RequestSubmitter {
               });
     }
 
-    CompletableFuture<Outcome[]> startWrite(int recordCount) {
+    CompletableFuture<Outcome[]> startWrite(int recordCount, boolean isAwaited) {
       return start(
-          state -> writeRecords(state), cause -> repeatOutcome(recordCount, Outcome.TIMEOUT));
+          state -> writeRecords(state, isAwaited), cause -> repeatOutcome(recordCount, Outcome.TIMEOUT));
     }
 
-    private CompletableFuture<Outcome[]> writeRecords(ClientWorker.State state) {
+    private CompletableFuture<Outcome[]> writeRecords(ClientWorker.State state, boolean isAwaited) {
       RecordList records = Objects.requireNonNull(snapshot);
       if (indexes != null && indexes.length < records.size()) {
         return state.splitter().writeRecords(records, keyIndex, indexes);
       }
       return state.splitter().canWriteDirectly(records)
-          ? state.router().write(records, new Outcome[records.size()], startNanos, this::onShrunk)
+          ? state.router().write(records, new Outcome[records.size()], isAwaited, startNanos, this::onShrunk)
           : state.splitter().writeRecords(records, keyIndex);
     }
 

@@ -363,9 +363,10 @@ public final class Link {
     int byteCount = Frame.HEADER_BYTES + body.remaining();
     PendingRequests pending = Objects.requireNonNull(session).pending;
     long id = pending.add(type, byteCount, handler, lastUseNanos);
+    Status status = handler.isAwaited() ? Status.AWAITED : Status.OK;
     return new Frame(
         type,
-        pending.getWindow(type.getTrafficClass()).takeWaitReport() ? Status.OVERLOADED : Status.OK,
+        pending.getWindow(type.getTrafficClass()).takeWaitReport() ? Status.OVERLOADED : status,
         id,
         fence.epoch(),
         fence.changeEpoch(),

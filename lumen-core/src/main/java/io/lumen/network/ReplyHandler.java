@@ -9,6 +9,11 @@ public interface ReplyHandler {
   /** {@code reply} is null if the connection failed; the request may have been handled. */
   void onReply(Link link, @Nullable Frame reply);
 
+  /** Returns whether the request has the status {@link io.lumen.protocol.Status#AWAITED}. */
+  default boolean isAwaited() {
+    return false;
+  }
+
   /** Receives a reply that precedes the result. Only a forwarded or relayed request gets one. */
   default void onPartialReply(Frame reply, long nowNanos) {
     throw new ProtocolException("Unexpected partial reply: requestId=" + reply.requestId());

@@ -16,8 +16,8 @@ public enum Status {
   UNAVAILABLE,
   /** The receiver is over capacity. Nothing was applied or sent. */
   OVERLOADED,
-  /** Unused: each record of a forwarded request has its own outcome. */
-  INDETERMINATE,
+  /** Only in a write request: a caller waits for it. Release 0.3.0 takes it as {@link #OK}. */
+  AWAITED,
   /** The reply to a read would exceed the limit. The body is the int32 number of keys that fit. */
   TOO_LARGE,
   /** The request is refused; the body is the reason, as UTF-8 text. */

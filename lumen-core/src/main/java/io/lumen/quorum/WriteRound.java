@@ -27,6 +27,11 @@ public final class WriteRound extends Round {
 
     void onOutcome(int index, Outcome outcome);
 
+    /** See {@link io.lumen.network.ReplyHandler#isAwaited}. */
+    default boolean isAwaited() {
+      return false;
+    }
+
     /**
      * Only a read can decide the record: it lacks the vote of a home that gave no verdict, or of a
      * new home from which it was withheld.
@@ -77,6 +82,11 @@ public final class WriteRound extends Round {
     isOverwrite = type == FrameType.OVERWRITE;
     this.metrics = metrics;
     this.listener = listener;
+  }
+
+  @Override
+  public boolean isAwaited() {
+    return listener.isAwaited();
   }
 
   /** Counts the homes of {@code copies} as pending, and sends to them after an old quorum. */

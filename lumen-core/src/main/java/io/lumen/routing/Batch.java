@@ -36,6 +36,7 @@ abstract class Batch extends Operation {
   private int[] indexes;
   private int slotCount;
   private int remainingCount;
+  private boolean hasAwaitedRequest;
 
   /** The size of the records of all slots, emptied ones included. */
   private int byteCount;
@@ -73,6 +74,7 @@ abstract class Batch extends Operation {
     requests[slotCount] = request;
     indexes[slotCount++] = index;
     remainingCount++;
+    hasAwaitedRequest |= request.isAwaited;
     int size = request.getRecordSize(index);
     byteCount += size;
     return size;
@@ -117,6 +119,10 @@ abstract class Batch extends Operation {
 
   final boolean isFull() {
     return slotCount == RecordBatch.MAX_RECORDS || byteCount >= MAX_BYTES;
+  }
+
+  final boolean hasAwaitedRequest() {
+    return hasAwaitedRequest;
   }
 
   final int getSlotCount() {

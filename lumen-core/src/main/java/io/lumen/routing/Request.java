@@ -59,6 +59,9 @@ abstract sealed class Request {
   /** Whether a node has forbidden a frame with one of its records. The rest is then not sent. */
   boolean isForbidden;
 
+  /** See {@link SequentialWriteDetector}. */
+  boolean isAwaited;
+
   private final boolean[] finishedFlags;
   private RecordList records;
   private int remainingCount;

@@ -1,5 +1,6 @@
 package io.lumen.routing;
 
+import io.lumen.protocol.Status;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -102,12 +103,17 @@ public final class Router {
    * fails, and nothing is sent, if {@link RecordLifeCycle#checkWritable} refuses a record.
    */
   public CompletableFuture<Outcome[]> write(RecordList records) {
-    return write(records, new Outcome[records.size()]);
+    return write(records, new Outcome[records.size()], false);
   }
 
-  /** As {@link #write(RecordList)}, into the first elements of the caller's {@code outcomes}. */
-  public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
-    return write(records, outcomes, scheduler.getNanos(), null);
+  /**
+   * As {@link #write(RecordList)}, into the first elements of the caller's {@code outcomes}.
+   *
+   * @param isAwaited see {@link SequentialWriteDetector}
+   */
+  public CompletableFuture<Outcome[]> write(
+      RecordList records, Outcome[] outcomes, boolean isAwaited) {
+    return write(records, outcomes, isAwaited, scheduler.getNanos(), null);
   }
 
   /**
@@ -119,11 +125,13 @@ public final class Router {
   public CompletableFuture<Outcome[]> write(
       RecordList records,
       Outcome[] outcomes,
+      boolean isAwaited,
       long startNanos,
       @Nullable IntConsumer shrinkListener) {
     var request =
         new Request.Write(
             records, outcomes, Request.Origin.CALLER, startNanos, config.timeoutNanos());
+    request.isAwaited = isAwaited;
     request.undecidedListener =
         new UndecidedRecords(environment, plainOperations, dispatcher, request);
     return lifeCycle.runIfWritable(
@@ -175,6 +183,7 @@ public final class Router {
     if (origin == Request.Origin.RELAYED && request instanceof Request.Read read) {
       read.setQuota(relayedResultQuota);
     }
+    request.isAwaited = frame.status() == Status.AWAITED;
     var answer = new ForwardedAnswer(request);
     submit(
         request,
@@ -394,7 +403,7 @@ public final class Router {
     @Override
     public CompletableFuture<Outcome[]> write(RecordList records, long deadlineNanos) {
       return Router.this.write(
-          records, new Outcome[records.size()], deadlineNanos - config.timeoutNanos(), null);
+          records, new Outcome[records.size()], true, deadlineNanos - config.timeoutNanos(), null);
     }
 
     @Override

@@ -52,6 +52,11 @@ final class WriteBatch extends Batch {
     }
 
     @Override
+    public boolean isAwaited() {
+      return hasAwaitedRequest();
+    }
+
+    @Override
     public void onAllSaved() {
       for (int index = 0; index < count; index++) {
         finishSlot(getSlot(index), Outcome.SAVED);

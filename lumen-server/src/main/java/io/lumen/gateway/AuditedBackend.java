@@ -1,5 +1,6 @@
 package io.lumen.gateway;
 
+import io.lumen.routing.SequentialWriteDetector;
 import io.lumen.audit.AuditLog.PendingRequest;
 import io.lumen.audit.ConnectionAudit;
 import io.lumen.client.ChangePage;
@@ -25,9 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The backend of one RESP or HTTP connection. It logs deletes, resets and listings, and counts
- * other records. Each entry precedes the reply, so it has the principal of its request.
+ * other records. Each entry precedes the reply, so it has the principal of its request. It also
+ * tells the router which writes are awaited.
  */
-record AuditedBackend(Backend backend, ConnectionAudit audit) implements Backend {
+record AuditedBackend(Backend backend, ConnectionAudit audit, SequentialWriteDetector detector) implements Backend {
   private static final String REFUSED = "REFUSED";
 
   /** A delete or reset in flight, at {@code index} of its records. */
@@ -45,11 +47,15 @@ record AuditedBackend(Backend backend, ConnectionAudit audit) implements Backend
         tombstones.add(new Tombstone(index, key, version, audit.beginTombstone(key, version)));
       }
     }
-    CompletableFuture<Outcome[]> written = backend.write(records, outcomes);
-    return tombstones.isEmpty()
-        ? written
-        : written.whenComplete(
-            (_, failure) -> tombstones.forEach(it -> logTombstone(it, outcomes, failure)));
+    CompletableFuture<Outcome[]> written =
+        detector.startWrite(records.size())
+            ? backend.writeAwaited(records, outcomes)
+            : backend.write(records, outcomes);
+    return written.whenComplete(
+        (_, failure) -> {
+          detector.finishWrite();
+          tombstones.forEach(it -> logTombstone(it, outcomes, failure));
+        });
   }
 
   private void logTombstone(Tombstone tombstone, Outcome[] outcomes, @Nullable Throwable failure) {

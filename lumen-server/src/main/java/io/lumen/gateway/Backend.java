@@ -41,6 +41,11 @@ public interface Backend {
    */
   CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes);
 
+  /** The same for a write that {@link io.lumen.routing.SequentialWriteDetector} finds awaited. */
+  default CompletableFuture<Outcome[]> writeAwaited(RecordList records, Outcome[] outcomes) {
+    return write(records, outcomes);
+  }
+
   /** See {@link io.lumen.routing.RecordLifeCycle#checkWritable}. */
   void checkWritable(long generation, long writerTime);
 
@@ -193,8 +198,18 @@ public interface Backend {
 
     @Override
     public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
+      return routeWrite(records, outcomes, false);
+    }
+
+    @Override
+    public CompletableFuture<Outcome[]> writeAwaited(RecordList records, Outcome[] outcomes) {
+      return routeWrite(records, outcomes, true);
+    }
+
+    private CompletableFuture<Outcome[]> routeWrite(
+        RecordList records, Outcome[] outcomes, boolean isAwaited) {
       return router
-          .write(records, outcomes)
+          .write(records, outcomes, isAwaited)
           .exceptionally(failure -> refuseWrites(failure, outcomes));
     }
 

@@ -1,5 +1,6 @@
 package io.lumen.gateway;
 
+import io.lumen.routing.SequentialWriteDetector;
 import io.lumen.audit.ConnectionAudit;
 import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
@@ -235,7 +236,7 @@ public final class RecordGateway {
 
     private Account(Channel channel, Runnable onResume) {
       this.channel = channel;
-      backend = new AuditedBackend(getBackend(), ConnectionAudit.forChannel(channel));
+      backend = new AuditedBackend(getBackend(), ConnectionAudit.forChannel(channel), new SequentialWriteDetector());
       socket = socketQuota.new Share(channel);
       input =
           inputQuota

@@ -18,6 +18,12 @@ final class BatchingPolicy {
   /** Between its two limits, the interval is the time in which this much is written. */
   private static final double TARGET_COMMIT_BYTES = 224 << 10;
 
+  /** A rate that does not fill one disk block in an interval is too low to be a stream. */
+  private static final double MIN_COMMIT_BYTES = 4 << 10;
+
+  /** The write rate, 150 MB/s, from which an awaited write waits for the whole interval. */
+  private static final double FULL_RATE_BYTES_PER_NANO = 0.15;
+
   /** Without the interval, a node must make at least this many commits in its time. */
   private static final double MIN_COMMITS_PER_INTERVAL = 2;
 
@@ -75,6 +81,15 @@ final class BatchingPolicy {
     return getIntervalNanos() > MIN_INTERVAL_NANOS;
   }
 
+  /**
+   * Returns the interval before a commit that has an awaited write. It is 0 at a low rate, and then
+   * proportional to the rate, so that one sequential sender cannot end a busy node's batching.
+   */
+  long getAwaitedIntervalNanos() {
+    double fraction = Math.min(1, previousBytesPerNano / FULL_RATE_BYTES_PER_NANO);
+    return isRateLow() ? 0 : (long) (fraction * (double) getIntervalNanos());
+  }
+
   /** Records a commit of {@code byteCount}, during which {@code arrivalBytes} more were written. */
   void recordCommit(long startNanos, long endNanos, int byteCount, int arrivalBytes) {
     writtenBytes += byteCount;
@@ -118,6 +133,9 @@ final class BatchingPolicy {
   }
 
   private State selectNextState(double bytesPerNano, long sampleNanos, long nowNanos) {
+    if (bytesPerNano * (double) MAX_INTERVAL_NANOS < MIN_COMMIT_BYTES) {
+      return State.OFF;
+    }
     boolean isProbeDue = nowNanos - nextProbeNanos >= 0;
     boolean hasRateFallen = bytesPerNano < MIN_RATE_FRACTION * previousBytesPerNano;
     boolean areCommitsFrequent =

@@ -26,6 +26,10 @@ public final class Caller {
   private long unpacedReplyNanos;
   private Map<Long, Long> announcedRunIds = Map.of();
   private long diskId;
+
+  /** When the last awaited write arrived on this connection, or long before it was opened. */
+  long awaitedWriteNanos;
+
   private FrameAudit audit = FrameAudit.createUnlogged();
   private int supportedFeatureLevel = Versions.CURRENT.supportedFeatureLevel();
 
@@ -35,6 +39,7 @@ public final class Caller {
     this.connection = connection;
     creditAccounts = context.credits.new Accounts();
     unpacedReplyNanos = context.scheduler.getNanos();
+    awaitedWriteNanos = unpacedReplyNanos - Committer.EXPEDITED_PERIOD_NANOS;
   }
 
   public Connection getConnection() {

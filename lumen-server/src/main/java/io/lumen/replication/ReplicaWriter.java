@@ -229,6 +229,9 @@ public final class ReplicaWriter {
     write
         .acknowledgements()
         .add(context.committer, write.call(), context.store.getPendingCommit(), exceptions);
+    if (write.frame().status() == Status.AWAITED) {
+      context.committer.recordAwaitedWrite(write.call().caller());
+    }
     context.committer.requestCommit();
   }
 

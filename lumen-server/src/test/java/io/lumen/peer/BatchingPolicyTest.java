@@ -63,11 +63,23 @@ class BatchingPolicyTest {
   }
 
   @Test
-  void usesShortestIntervalAtHighRate() {
-    runSender(3, HIGH_BYTES_PER_NANO, Integer.MAX_VALUE);
+  void addsNoDelayToAwaitedWriteAtLowRate() {
+    runSender(10, LOW_BYTES_PER_NANO, Integer.MAX_VALUE);
 
+    assertThat(policy.getAwaitedIntervalNanos()).isZero();
+  }
+
+  @Test
+  void reachesIntervalOfHighRateAndReturnsToZero() {
+    runSender(1, HIGH_BYTES_PER_NANO, Integer.MAX_VALUE);
     assertThat(policy.getIntervalNanos()).isEqualTo(BatchingPolicy.MIN_INTERVAL_NANOS);
+    assertThat(policy.getAwaitedIntervalNanos()).isEqualTo(BatchingPolicy.MIN_INTERVAL_NANOS);
     assertThat(policy.isRateLow()).isFalse();
+
+    runSender(1, 0.0001, Integer.MAX_VALUE);
+
+    assertThat(policy.getIntervalNanos()).isZero();
+    assertThat(policy.getAwaitedIntervalNanos()).isZero();
   }
 
   @ParameterizedTest
@@ -81,7 +93,7 @@ class BatchingPolicyTest {
     assertThat(runSequentialSender(60, MICROSECONDS.toNanos(6000), 5000)).isZero();
   }
 
-  /** The rate does not change when the sequential sender replaces the stream. */
+  /** The sender's writes are not awaited, and it replaces the stream at the same rate. */
   @Test
   void stopsDelayingSequentialSenderThatFollowsStream() {
     runSender(30, LOW_BYTES_PER_NANO, Integer.MAX_VALUE);

@@ -74,7 +74,7 @@ public final class CheckedRequests {
         gateway,
         gateway
             .router()
-            .write(records)
+            .write(records, new Outcome[rows.size()], rows.size() == 1)
             .handle((outcomes, failure) -> toOptional(outcomes, failure, LifeCycleException.class)),
         answer -> {
           List<Outcome> outcomes =

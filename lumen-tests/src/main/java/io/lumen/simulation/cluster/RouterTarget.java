@@ -19,7 +19,7 @@ record RouterTarget(Router router) implements LifeCycleLoad.Target {
 
   @Override
   public CompletableFuture<Outcome> writeRecord(RecordList record) {
-    return router.write(record).thenApply(outcomes -> outcomes[0]);
+    return router.write(record, new Outcome[1], true).thenApply(outcomes -> outcomes[0]);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.lumen.simulation.load;
 
+import java.util.concurrent.CompletableFuture;
+import io.lumen.protocol.Outcome;
+import io.lumen.client.RecordList;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.simulation.cluster.Gateway;
@@ -42,6 +46,43 @@ class LowLoadBatchingTest {
 
   private long getCommit() {
     return scenario.getNodes().getFirst().getContext().committer.getDurableCommit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "forwarded", "shared", "node"})
+  void commitsAwaitedWritesBesideStreamWithoutWaitingForIt(String path) {
+    Gateway streamingClient = scenario.addClients(1).getFirst();
+    Gateway gateway =
+        switch (path) {
+          case "direct" -> scenario.addClients(1).getFirst();
+          case "forwarded" -> scenario.getCluster().addForwardingClient();
+          case "shared" -> streamingClient;
+          default -> scenario.getNodes().getFirst().getGateway();
+        };
+    startWriter(streamingClient);
+    writeSequentially(gateway, 20);
+
+    assertThat(writeSequentially(gateway, 200)).as("mean milliseconds").isLessThan(4);
+
+    scenario.runUntilSecond(8);
+    long firstCommit = getCommit();
+    scenario.runUntilSecond(16);
+    assertThat((getCommit() - firstCommit) / 8).as("commits per second").isBetween(90L, 150L);
+  }
+
+  /** Returns the mean latency in milliseconds. */
+  private double writeSequentially(Gateway gateway, int writeCount) {
+    long startNanos = scenario.getCluster().getSimulation().getNanos();
+    for (int index = 0; index < writeCount; index++) {
+      var record = new RecordList().add(("awaited-" + index).getBytes(UTF_8), 1, new byte[200]);
+      var started = new CompletableFuture<CompletableFuture<Outcome[]>>();
+      gateway
+          .thread()
+          .execute(() -> started.complete(gateway.router().write(record, new Outcome[1], true)));
+      Outcome[] outcomes = scenario.getCluster().join(started.thenCompose(it -> it));
+      assertThat(outcomes).containsExactly(Outcome.SAVED);
+    }
+    return (scenario.getCluster().getSimulation().getNanos() - startNanos) / 1e6 / writeCount;
   }
 
   @Test
