@@ -1,10 +1,10 @@
 package io.lumen.client;
 
-import io.lumen.routing.SequentialWriteDetector;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
+import io.lumen.routing.SequentialWriteDetector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -291,7 +291,8 @@ final class RequestSubmitter {
 
     CompletableFuture<Outcome[]> startWrite(int recordCount, boolean isAwaited) {
       return start(
-          state -> writeRecords(state, isAwaited), cause -> repeatOutcome(recordCount, Outcome.TIMEOUT));
+          state -> writeRecords(state, isAwaited),
+          cause -> repeatOutcome(recordCount, Outcome.TIMEOUT));
     }
 
     private CompletableFuture<Outcome[]> writeRecords(ClientWorker.State state, boolean isAwaited) {
@@ -300,7 +301,9 @@ final class RequestSubmitter {
         return state.splitter().writeRecords(records, keyIndex, indexes);
       }
       return state.splitter().canWriteDirectly(records)
-          ? state.router().write(records, new Outcome[records.size()], isAwaited, startNanos, this::onShrunk)
+          ? state
+              .router()
+              .write(records, new Outcome[records.size()], isAwaited, startNanos, this::onShrunk)
           : state.splitter().writeRecords(records, keyIndex);
     }
 

@@ -1,6 +1,5 @@
 package io.lumen.routing;
 
-import io.lumen.protocol.Status;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -16,6 +15,7 @@ import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Role;
+import io.lumen.protocol.Status;
 import io.lumen.ring.PartitionRange;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package io.lumen.gateway;
 
-import io.lumen.routing.SequentialWriteDetector;
 import io.lumen.audit.AuditLog.PendingRequest;
 import io.lumen.audit.ConnectionAudit;
 import io.lumen.client.ChangePage;
@@ -18,6 +17,7 @@ import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.ReadResult;
+import io.lumen.routing.SequentialWriteDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * other records. Each entry precedes the reply, so it has the principal of its request. It also
  * tells the router which writes are awaited.
  */
-record AuditedBackend(Backend backend, ConnectionAudit audit, SequentialWriteDetector detector) implements Backend {
+record AuditedBackend(Backend backend, ConnectionAudit audit, SequentialWriteDetector detector)
+    implements Backend {
   private static final String REFUSED = "REFUSED";
 
   /** A delete or reset in flight, at {@code index} of its records. */

@@ -1,10 +1,10 @@
 package io.lumen.gateway;
 
-import io.lumen.routing.SequentialWriteDetector;
 import io.lumen.audit.ConnectionAudit;
 import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Records;
+import io.lumen.routing.SequentialWriteDetector;
 import io.netty.channel.Channel;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -236,7 +236,9 @@ public final class RecordGateway {
 
     private Account(Channel channel, Runnable onResume) {
       this.channel = channel;
-      backend = new AuditedBackend(getBackend(), ConnectionAudit.forChannel(channel), new SequentialWriteDetector());
+      backend =
+          new AuditedBackend(
+              getBackend(), ConnectionAudit.forChannel(channel), new SequentialWriteDetector());
       socket = socketQuota.new Share(channel);
       input =
           inputQuota

@@ -1,13 +1,13 @@
 package io.lumen.simulation.load;
 
-import java.util.concurrent.CompletableFuture;
-import io.lumen.protocol.Outcome;
-import io.lumen.client.RecordList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
 import io.lumen.simulation.cluster.Gateway;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
