@@ -8,6 +8,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Access control](decisions/access-control.md): current
 - [Admission by net growth](decisions/admission.md): current
 - [The audit log](decisions/audit-log.md): current
+- [Writes that a caller waits for](decisions/awaited-writes.md): current
 - [A budget for background work](decisions/background-budget.md): current
 - [Commit batching, socket polling and TLS in bulk](decisions/batching.md): current
 - [The change feed](decisions/change-feed.md): current
