@@ -59,6 +59,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Record format 2](decisions/record-format.md): current
 - [Relays for every sender](decisions/relays.md): current
 - [Catch-up, copying and anti-entropy](decisions/repair.md): current
+- [The cost of a replica write](decisions/replica-write-cost.md): current
 - [The replication protocol](decisions/replication-protocol.md): current
 - [One resource plan, and one gateway for RESP and HTTP](decisions/resource-plan.md): current
 - [Export and import](decisions/resp-export.md): current

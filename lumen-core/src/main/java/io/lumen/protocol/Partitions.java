@@ -11,14 +11,9 @@ import java.nio.ByteOrder;
 public final class Partitions {
   public static final int COUNT = 16_384;
 
-  private static final int CRC16_POLYNOMIAL = 0x1021;
-  private static final int BYTE_VALUES = 256;
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
   private static final long OPEN_BRACES = LOW_BITS * '{';
-
-  /** Row {@code i} holds the CRC of each byte value followed by {@code i} zero bytes. */
-  private static final char[] CRC16_TABLE = buildTable();
 
   private Partitions() {}
 
@@ -52,8 +47,50 @@ public final class Partitions {
       remainder = appendZeroWord(remainder) ^ word;
     }
     return (braces & braceMask) == 0
-        ? hashWord(remainder) & (COUNT - 1)
+        ? (int) hashWord(remainder)
         : hashTag(input, start, end, access);
+  }
+
+  /**
+   * Hashes the first {@code keyCount} keys of {@code columns}, in loops that the compiler
+   * vectorizes. Returns false, with undefined {@code partitions}, if a key may have a hash tag.
+   *
+   * @param columns column {@code i} has each key's big-endian word that ends {@code 8 * i} bytes
+   *     before the key's end, with zeros before its start. The columns are overwritten.
+   */
+  public static boolean tryComputeAll(
+      long[][] columns, int columnCount, int keyCount, int[] partitions) {
+    for (int column = 0; column < columnCount; column++) {
+      if (hasBrace(columns[column], keyCount)) {
+        return false;
+      }
+    }
+    long[] remainders = columns[columnCount - 1];
+    for (int column = columnCount - 2; column >= 0; column--) {
+      appendWords(remainders, columns[column], keyCount);
+    }
+    hashWords(remainders, keyCount, partitions);
+    return true;
+  }
+
+  private static boolean hasBrace(long[] words, int count) {
+    long braces = 0;
+    for (int index = 0; index < count; index++) {
+      braces |= markBraces(words[index]);
+    }
+    return (braces & HIGH_BITS) != 0;
+  }
+
+  private static void appendWords(long[] remainders, long[] words, int count) {
+    for (int index = 0; index < count; index++) {
+      remainders[index] = appendZeroWord(remainders[index]) ^ words[index];
+    }
+  }
+
+  private static void hashWords(long[] words, int count, int[] partitions) {
+    for (int index = 0; index < count; index++) {
+      partitions[index] = (int) hashWord(words[index]);
+    }
   }
 
   /** Returns a value with one of {@link #HIGH_BITS} if {@code word} has an opening brace. */
@@ -86,12 +123,16 @@ public final class Partitions {
     return word;
   }
 
-  private static int hashWord(long word) {
-    int crc = 0;
-    for (int row = 0; row < Long.BYTES; row++) {
-      crc ^= CRC16_TABLE[row * BYTE_VALUES + ((int) (word >>> (Byte.SIZE * row)) & 0xFF)];
-    }
-    return crc;
+  /**
+   * Returns the low bits of the word's CRC. The quotient is the word times the reciprocal of x^16 +
+   * x^12 + x^5 + 1, which is the product of the first, second, fourth and eighth power of that.
+   */
+  private static long hashWord(long word) {
+    long quotient = word ^ word >>> 4 ^ word >>> 11 ^ word >>> 16;
+    quotient ^= quotient >>> 8 ^ quotient >>> 22 ^ quotient >>> 32;
+    quotient ^= quotient >>> 16 ^ quotient >>> 44;
+    quotient ^= quotient >>> 32;
+    return (quotient << 12 ^ quotient << 5 ^ quotient) & (COUNT - 1);
   }
 
   private static <T> int hashTag(T input, long start, long end, ByteAccess<T> access) {
@@ -110,19 +151,5 @@ public final class Partitions {
       }
     }
     return end;
-  }
-
-  private static char[] buildTable() {
-    char[] table = new char[Long.BYTES * BYTE_VALUES];
-    for (int value = 0; value < BYTE_VALUES; value++) {
-      int crc = value << Byte.SIZE;
-      for (int row = 0; row < Long.BYTES; row++) {
-        for (int bit = 0; bit < Byte.SIZE; bit++) {
-          crc = (crc << 1) ^ ((crc & 0x8000) == 0 ? 0 : CRC16_POLYNOMIAL);
-        }
-        table[row * BYTE_VALUES + value] = (char) crc;
-      }
-    }
-    return table;
   }
 }

@@ -307,6 +307,9 @@ public final class ReplicaWriter {
     var sink = new ByteSink();
     for (int index = 0; index < batch.getCount(); index++) {
       WriteResult result = results[index];
+      if (result == WriteResult.APPLIED) {
+        continue;
+      }
       boolean isUndecided =
           (isClientWrite && sealedIndexes.get(index))
               || (!hasGenerationLevel()

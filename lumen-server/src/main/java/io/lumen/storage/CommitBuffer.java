@@ -5,11 +5,13 @@ import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.zip.CRC32C;
+import org.agrona.BufferUtil;
 
 /** The bytes of one commit, as they will be on disk. It grows on demand; callers bound it. */
 final class CommitBuffer {
@@ -58,6 +60,9 @@ final class CommitBuffer {
   /** Returns the highest of the stored times. */
   private long copyRecords(
       RecordBatch batch, int start, int end, int receiveTime, int targetOffset) {
+    if (buffer.isDirect() && batch.getBuffer().isDirect()) {
+      return copyNativeRecords(batch, start, end, receiveTime, targetOffset);
+    }
     int sourceOffset = batch.getOffset(start);
     buffer.put(targetOffset, batch.getBuffer(), sourceOffset, batch.getOffset(end) - sourceOffset);
     long highestTime = 0;
@@ -67,6 +72,23 @@ final class CommitBuffer {
         Records.stampArrival(buffer, offset, receiveTime);
       }
       highestTime = Math.max(highestTime, Records.getReceiveTime(buffer, offset));
+    }
+    return highestTime;
+  }
+
+  private long copyNativeRecords(
+      RecordBatch batch, int start, int end, int receiveTime, int targetOffset) {
+    int length = batch.getOffset(end) - batch.getOffset(start);
+    Objects.checkFromIndexSize(targetOffset, length, buffer.capacity());
+    long batchAddress = BufferUtil.address(batch.getBuffer());
+    long source = batchAddress + batch.getOffset(start);
+    long target = BufferUtil.address(buffer) + targetOffset;
+    BulkCopy.copyMemory(source, target, length);
+    long highestTime = 0;
+    for (int index = start; index < end; index++) {
+      long record = batchAddress + batch.getOffset(index);
+      long time = NativeRecords.stampArrival(record, record + target - source, receiveTime);
+      highestTime = Math.max(highestTime, time);
     }
     return highestTime;
   }

@@ -22,6 +22,21 @@ final class Entries {
   record AgeFilter(long openCommit, long minAge) {
     static final AgeFilter ALL = new AgeFilter(0, 0);
 
+    /** Returns the lowest unsigned entry that is too young, unless those wrap around. */
+    long getFirstYoungEntry() {
+      return (openCommit - minAge + 1) << COMMIT_SHIFT;
+    }
+
+    /** Returns the highest unsigned entry that is too young, unless those wrap around. */
+    long getLastYoungEntry() {
+      return create(COPIED_FLAG | ADDRESS_MASK, openCommit);
+    }
+
+    /** Returns whether the young entries are one range of unsigned values above {@link #NONE}. */
+    boolean hasYoungRange() {
+      return minAge > 0 && minAge <= (openCommit & COMMIT_MASK);
+    }
+
     /** Has one branch, because a separate one for empty slots is mispredicted half of the time. */
     boolean accepts(long entry) {
       long occupiedMask = (entry | -entry) >> (Long.SIZE - 1);

@@ -40,6 +40,9 @@ public final class NativeRecordBatch extends RecordBatch {
       return;
     }
     long bufferAddress = BufferUtil.address(buffer);
+    if (ShortKeyHasher.tryHashKeys(this, bufferAddress, partitions, keyHashes)) {
+      return;
+    }
     for (int index = 0, count = getCount(); index < count; index++) {
       long record = bufferAddress + getOffset(index);
       long key = record + Records.HEADER_BYTES;

@@ -150,6 +150,16 @@ final class SlabAllocator implements ChunkSource {
     return nativeAddresses[getPageIndex(address)] + getOffset(address);
   }
 
+  /** Returns each present page's native address, by {@link #getPageIndex}, for use in a loop. */
+  long[] getNativeAddresses() {
+    return nativeAddresses;
+  }
+
+  /** The same for each page's chunk size. */
+  int[] getChunkSizes() {
+    return chunkSizes;
+  }
+
   int getChunkBytesAt(long address) {
     return chunkSizes[getPageIndex(address)];
   }
@@ -279,7 +289,7 @@ final class SlabAllocator implements ChunkSource {
     buffers = new ByteBuffer[0];
   }
 
-  private static int getPageIndex(long address) {
+  static int getPageIndex(long address) {
     return (int) (address >>> OFFSET_BITS);
   }
 

@@ -287,8 +287,25 @@ final class SubTable {
   private int findAcceptedSlot(int startSlot, AgeFilter filter) {
     int slot = startSlot;
     int slotCount = getSlotCount();
+    if (nativeAddress != 0 && filter.hasYoungRange()) {
+      return skipYoungSlots(startSlot, filter.getFirstYoungEntry(), filter.getLastYoungEntry());
+    }
     while (slot < slotCount && !filter.accepts(getEntry(slot))) {
       slot++;
+    }
+    return slot;
+  }
+
+  /** Two unsigned comparisons, both of which fail for empty slots and for young entries. */
+  private int skipYoungSlots(int startSlot, long firstYoungEntry, long lastYoungEntry) {
+    long entryAddress = nativeAddress + ENTRY_OFFSET;
+    int slot = startSlot;
+    for (int slotCount = getSlotCount(); slot < slotCount; slot++) {
+      long entry = UnsafeApi.getLong(entryAddress + (long) slot * SLOT_BYTES);
+      if (Long.compareUnsigned(entry - 1, firstYoungEntry - 1) < 0
+          || Long.compareUnsigned(entry, lastYoungEntry) > 0) {
+        break;
+      }
     }
     return slot;
   }

@@ -19,7 +19,40 @@ class NativeRecordBatchTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void hashesKeysOfEveryLengthLikeAClient(boolean isDirect) {
-    RecordList records = createRecords();
+    assertHashesLikeAClient(createRecords(), isDirect);
+  }
+
+  /** These batches are hashed as a whole, except with keys of 8 or 33 bytes, or with a hash tag. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void hashesBatchesOfShortKeysLikeAClient(boolean hasTag) {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 2000; round++) {
+      int minLength = random.nextInt(8, 34);
+      int maxLength = random.nextInt(minLength, 34);
+      int keyCount = random.nextInt(1, 300);
+      var records = new RecordList();
+      for (int index = 0; index < keyCount; index++) {
+        byte[] key = createKeyWithoutBrace(random, random.nextInt(minLength, maxLength + 1));
+        if (hasTag && index == round % keyCount) {
+          key[random.nextInt(key.length - 2)] = '{';
+          key[key.length - 1] = '}';
+        }
+        records.add(key, random.nextLong(Long.MAX_VALUE), new byte[random.nextInt(3)]);
+      }
+      assertHashesLikeAClient(records, true);
+    }
+  }
+
+  private static byte[] createKeyWithoutBrace(SplittableRandom random, int length) {
+    byte[] key = new byte[length];
+    for (int index = 0; index < length; index++) {
+      key[index] = (byte) ('{' + random.nextInt(1, 256));
+    }
+    return key;
+  }
+
+  private static void assertHashesLikeAClient(RecordList records, boolean isDirect) {
     int capacity = SLICE_OFFSET + records.getByteCount();
     ByteBuffer body =
         (isDirect ? ByteBuffer.allocateDirect(capacity) : ByteBuffer.allocate(capacity))
