@@ -223,9 +223,11 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/cutoffs
 
+- [The closing trusted a restarted home before it had the others' answers](bugs/cutoffs/closing-trusted-a-restarted-home.md): fixed
 - [Late readings imported with `--time-format` missed the open cut-off](bugs/cutoffs/imported-backfill-missed-the-cutoff.md): fixed
 - [A write was acknowledged as `SUPERSEDED`, but no quorum had taken it for the cut-off](bugs/cutoffs/inferred-outcome-missed-the-cutoff.md): fixed
 - [`export --keys` matched no key of some saved spreadsheets](bugs/cutoffs/key-files-from-spreadsheets.md): fixed
+- [A cut-off kept the losing value of a version](bugs/cutoffs/losing-value-entered-the-cutoff.md): fixed
 - [One node that was short of memory failed the daily cut-off](bugs/cutoffs/one-short-home-failed-the-daily-cutoff.md): fixed
 - [A change of the schedule could lose the day's cut-off](bugs/cutoffs/rescheduling-lost-the-daily-cutoff.md): fixed
 - [A batch of deletes or smaller values failed an open cut-off](bugs/cutoffs/shrinking-writes-failed-a-cutoff.md): fixed

@@ -63,6 +63,5 @@ Other changes of the write path and of scans landed between these runs. The last
 
 ## Limits
 
-- A disk that was rolled back without a witness merges the others' answers after its catch-up, in the background. If the other holder of a write is lost in between, the cut-off lacks that write.
-- If two values of one version have times on both sides of T, the cut-off can have the one that lost.
+- [Two values of one version](../bugs/cutoffs/losing-value-entered-the-cutoff.md) and [a rolled-back disk](../bugs/cutoffs/closing-trusted-a-restarted-home.md) each leave a case that no home can observe.
 - A closed cut-off is never dropped to make room, so it can keep a growing table from taking new keys.

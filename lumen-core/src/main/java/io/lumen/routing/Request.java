@@ -5,7 +5,6 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.ValueLimits;
-import io.lumen.protocol.WriterTimes;
 import io.lumen.quorum.RequestMetrics;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -251,14 +250,6 @@ abstract sealed class Request {
             : Outcome.CONFLICT;
       }
       return null;
-    }
-
-    /**
-     * Returns whether a quorum must take the record itself before it is acknowledged. With a
-     * writer's time it may belong in a cut-off, where a higher version does not stand for it.
-     */
-    boolean needsOwnQuorum(int index) {
-      return getRecords().getWriterTime(index) != WriterTimes.NONE;
     }
 
     /** Passes a record that only a read can decide to its resolver, or ends it for its sender. */

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the records of one write that ended as {@link OutcomeCodes#UNDECIDED}: it reads their
- * keys, and sends those that are above the stored version or need their own quorum again,
- * unchanged.
+ * keys, and sends those that do not conflict with the stored value again, unchanged. A higher
+ * stored version does not stand for a record in a cut-off, so it decides the outcome only below the
+ * feature level that has cut-offs.
  *
  * <p>Invariant: a home may have applied the earlier attempt, so every failure is TIMEOUT.
  */
@@ -85,13 +86,13 @@ final class UndecidedRecords implements IntConsumer {
   /** Returns the outcome that the version on a quorum implies, or null to send the record again. */
   private @Nullable Outcome findOutcome(int index, RecordList stored, int storedIndex) {
     Outcome impliedOutcome = request.findImpliedOutcome(index, stored, storedIndex);
-    if (impliedOutcome == Outcome.CONFLICT
-        || (impliedOutcome != null && !request.needsOwnQuorum(index))) {
+    boolean hasGenerationLevel = environment.getFeatureLevel() >= Versions.GENERATION_LEVEL;
+    if (impliedOutcome == Outcome.CONFLICT || (impliedOutcome != null && !hasGenerationLevel)) {
       return impliedOutcome;
     }
     boolean canBeStored =
-        request.getRecords().getGeneration(index) == stored.getGeneration(storedIndex)
-            || environment.getFeatureLevel() >= Versions.GENERATION_LEVEL;
+        hasGenerationLevel
+            || request.getRecords().getGeneration(index) == stored.getGeneration(storedIndex);
     return canBeStored && scheduler.getNanos() - request.deadlineNanos < 0 ? null : Outcome.TIMEOUT;
   }
 }

@@ -87,12 +87,7 @@ final class WriteBatch extends Batch {
 
     @Override
     public void onPartialConflict(int index, Outcome outcome) {
-      int slot = getSlot(index);
-      if (getRequest(slot) instanceof Request.Write write && write.needsOwnQuorum(getIndex(slot))) {
-        onUndecided(index);
-      } else {
-        onOutcome(index, outcome);
-      }
+      onUndecided(index);
     }
 
     @Override

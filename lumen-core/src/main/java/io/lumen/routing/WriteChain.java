@@ -140,12 +140,11 @@ final class WriteChain extends KeyTable.Owner {
       }
     }
 
-    /** Holds a write that the homes rejected, if it needs their votes for its inherited outcome. */
+    /**
+     * Holds a write that the homes rejected but that inherits an acknowledgement, for a cut-off.
+     */
     private void holdForResend() {
-      if (verdict == Outcome.CONFLICT
-          && computeOutcome(verdict) != Outcome.CONFLICT
-          && !isResent
-          && request.needsOwnQuorum(index)) {
+      if (verdict == Outcome.CONFLICT && computeOutcome(verdict) != Outcome.CONFLICT && !isResent) {
         isResent = true;
         verdict = null;
         request.markIndeterminate(index);

@@ -48,6 +48,12 @@ final class ClosingPlanner {
         lost.or(entries.size() == Ring.RACK_COUNT ? missing : new BitSet());
         continue;
       }
+      for (Map.Entry<Member, Entry> home : entries.entrySet()) {
+        if (!home.getValue().failureCause().isEmpty()) {
+          return cutoff.markFailed(
+              home.getKey().name() + " " + home.getValue().failureCause(), List.of());
+        }
+      }
       // A home that has not reported may vote.
       int minVoteCount = ReplicaSet.QUORUM_SIZE - (Ring.RACK_COUNT - entries.size());
       missing.and(findHeldByFewer(set, entries.values(), Entry::votingPartitions, minVoteCount));

@@ -47,7 +47,8 @@ public final class CutoffReplica {
 
   /**
    * @param liveCopiedEpoch gives the last joint epoch whose live records this node has copied
-   * @param progressListener is told when {@link #hasCopied} may have changed
+   * @param progressListener is told when {@link #hasCopied} or {@link #isRefreshing} may have
+   *     changed
    */
   public CutoffReplica(
       NodeContext context,
@@ -69,7 +70,6 @@ public final class CutoffReplica {
             links,
             cutoffs,
             pageSource,
-            new PageMerger(),
             context.store.createBackgroundBudget(),
             this::countStep,
             progressListener);
@@ -97,7 +97,9 @@ public final class CutoffReplica {
     if (local.hasOpenSpace() && ring.getKind() != Ring.Kind.RECOVERY) {
       BitSet partitions = PartitionSets.fromRanges(set.ranges());
       if (cutoffs.isOldHome(set)) {
-        planRefresh(local, set, intersect(partitions, local.votingPartitions));
+        BitSet unmerged =
+            subtract(intersect(partitions, local.votingPartitions), local.mergedPartitions);
+        addTransfer(local, set, Transfer.Kind.REFRESH_OPEN, unmerged, false);
       } else {
         addTransfer(
             local,
@@ -107,15 +109,6 @@ public final class CutoffReplica {
             true);
       }
     }
-  }
-
-  private void planRefresh(LocalCutoff local, ReplicaSet set, BitSet partitions) {
-    addTransfer(
-        local,
-        set,
-        Transfer.Kind.REFRESH_OPEN,
-        subtract(partitions, local.mergedPartitions),
-        false);
   }
 
   /** Each owner's partitions have a transfer of their own, which follows that owner's progress. */
@@ -177,6 +170,7 @@ public final class CutoffReplica {
       }
     }
     context.committer.requestCommit();
+    environment.passListener().run();
   }
 
   private boolean hasLiveRecords(Ring ring, ReplicaSet set) {
@@ -188,6 +182,11 @@ public final class CutoffReplica {
   /** Returns whether this node durably has all that the old homes can give it in this epoch. */
   public boolean hasCopied() {
     return transfers.stream().allMatch(it -> !it.isRequired || it.hasFinishedPass());
+  }
+
+  /** Returns whether this restarted node is receiving the open answers of the other homes. */
+  public boolean isRefreshing() {
+    return transfers.stream().anyMatch(Transfer::isRefreshProgressing);
   }
 
   private void countStep(Transfer transfer) {

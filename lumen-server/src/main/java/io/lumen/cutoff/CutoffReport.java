@@ -33,6 +33,7 @@ record CutoffReport(
    * The state of a {@link LocalCutoff}.
    *
    * @param scarceResource what a result does not fit in, or empty
+   * @param failureCause why an attempt cannot compute an exact result, or empty
    * @param readingCounts those in the result of each replica set, by its index, while it is closing
    */
   record Entry(
@@ -40,6 +41,7 @@ record CutoffReport(
       BitSet resultPartitions,
       String abstentionCause,
       String scarceResource,
+      String failureCause,
       Map<Integer, Long> readingCounts) {}
 
   ByteSink encode() {
@@ -51,6 +53,7 @@ record CutoffReport(
           sink.putLong(time).putBytes(entry.votingPartitions.toByteArray());
           sink.putBytes(entry.resultPartitions.toByteArray());
           sink.putString(entry.abstentionCause).putString(entry.scarceResource);
+          sink.putString(entry.failureCause);
           sink.putInt(entry.readingCounts.size());
           entry.readingCounts.forEach((setIndex, count) -> sink.putInt(setIndex).putLong(count));
         });
@@ -75,6 +78,7 @@ record CutoffReport(
           new Entry(
               BitSet.valueOf(source.getBytes()),
               BitSet.valueOf(source.getBytes()),
+              source.getString(),
               source.getString(),
               source.getString(),
               decodeCounts(source)));

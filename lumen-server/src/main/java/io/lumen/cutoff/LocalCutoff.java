@@ -7,14 +7,17 @@ import io.lumen.protocol.ByteSource;
 import io.lumen.ring.Cutoff;
 import io.lumen.storage.KeySpaces;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
- * What one home has of one cut-off, in two key spaces.
+ * What one home has of one cut-off, in three key spaces.
  *
  * <p>Its <em>open answer</em> for a key is the maximum of the entry in the open space, and the live
  * record if that is not later than the cut-off. The result space has what the ring's attempts have
- * computed from the open answers of several homes.
+ * computed from the open answers of several homes. The conflict space has each key's highest
+ * version that is known to have values on both sides of the cut-off's time.
  */
 final class LocalCutoff {
   Cutoff cutoff;
@@ -37,6 +40,12 @@ final class LocalCutoff {
   /** The partitions for which this run has merged the other homes' open answers. */
   final BitSet mergedPartitions = new BitSet();
 
+  /** The disks that have served while this run was merging. It needs the answers of each. */
+  final Set<Long> refreshSourceDiskIds = new HashSet<>();
+
+  /** Why an attempt of this run cannot compute an exact result, or empty. */
+  String failureCause = "";
+
   /** What the latest page of a result did not fit in, or empty. */
   String scarceResource = "";
 
@@ -53,15 +62,19 @@ final class LocalCutoff {
   }
 
   int getOpenSpaceId() {
-    return 2 * cutoff.createdEpoch();
+    return 3 * cutoff.createdEpoch();
   }
 
   int getResultSpaceId() {
     return getOpenSpaceId() + 1;
   }
 
+  int getConflictSpaceId() {
+    return getOpenSpaceId() + 2;
+  }
+
   List<Integer> getSpaceIds() {
-    return List.of(getOpenSpaceId(), getResultSpaceId());
+    return List.of(getOpenSpaceId(), getResultSpaceId(), getConflictSpaceId());
   }
 
   boolean hasOpenSpace() {
@@ -105,6 +118,7 @@ final class LocalCutoff {
     votingPartitions.and(partitions);
     mergedPartitions.and(votingPartitions);
     spaces.dropPartitions(getOpenSpaceId(), complement(partitions));
+    spaces.dropPartitions(getConflictSpaceId(), complement(partitions));
   }
 
   void encode(ByteSink sink) {

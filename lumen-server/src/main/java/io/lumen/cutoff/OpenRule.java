@@ -13,7 +13,8 @@ import java.util.function.ObjIntConsumer;
 /**
  * Keeps the open answers of the unclosed cut-offs from falling. Of the stored and the incoming
  * version of a key, one stays live. If its time is after a cut-off's, and the other's is not, the
- * other enters that cut-off's open space, in the same commit.
+ * other enters that cut-off's open space, in the same commit. If they are two values of one
+ * version, that version enters the conflict space.
  */
 final class OpenRule implements ApplyHook {
   private static final int MAX_RETAINED_SINK_BYTES = 1 << 20;
@@ -26,6 +27,9 @@ final class OpenRule implements ApplyHook {
   /** For each cut-off, the records of the current batch that enter its open space. */
   private final ByteSink[] displacedRecords;
 
+  /** The same for its conflict space. */
+  private final ByteSink[] conflictVersions;
+
   /** {@code capacityListener} receives a cut-off whose records did not fit, and their size. */
   OpenRule(
       List<LocalCutoff> cutoffs, KeySpaces spaces, ObjIntConsumer<LocalCutoff> capacityListener) {
@@ -34,6 +38,7 @@ final class OpenRule implements ApplyHook {
     this.capacityListener = capacityListener;
     times = cutoffs.stream().mapToLong(local -> local.cutoff.time()).toArray();
     displacedRecords = cutoffs.stream().map(_ -> new ByteSink()).toArray(ByteSink[]::new);
+    conflictVersions = cutoffs.stream().map(_ -> new ByteSink()).toArray(ByteSink[]::new);
   }
 
   @Override
@@ -56,19 +61,20 @@ final class OpenRule implements ApplyHook {
       int storedOffset,
       WriteResult result,
       boolean isReplacing) {
-    if (!isReplacing && isRejected(result)) {
-      return;
-    }
     long storedTime = Records.getReceiveTime(stored, storedOffset);
     long liveTime = isReplacing ? incomingTime : storedTime;
     long otherTime = isReplacing ? storedTime : incomingTime;
     for (int cutoffIndex = 0; cutoffIndex < times.length; cutoffIndex++) {
-      if (liveTime > times[cutoffIndex] && otherTime <= times[cutoffIndex]) {
-        if (isReplacing) {
-          addReplacedRecord(displacedRecords[cutoffIndex], stored, storedOffset);
-        } else {
-          addSupersededRecord(displacedRecords[cutoffIndex], batch, index, receiveTime);
-        }
+      if (liveTime <= times[cutoffIndex] || otherTime > times[cutoffIndex]) {
+        continue;
+      }
+      if (result == WriteResult.CONFLICT) {
+        addConflictVersion(conflictVersions[cutoffIndex], stored, storedOffset);
+      }
+      if (isReplacing) {
+        addReplacedRecord(displacedRecords[cutoffIndex], stored, storedOffset);
+      } else if (!isRejected(result)) {
+        addSupersededRecord(displacedRecords[cutoffIndex], batch, index, receiveTime);
       }
     }
   }
@@ -76,6 +82,10 @@ final class OpenRule implements ApplyHook {
   /** A stored value that loses a conflict is kept nevertheless, as it has replaced a lower one. */
   private static boolean isRejected(WriteResult result) {
     return result == WriteResult.CONFLICT || result == WriteResult.GENERATION_ABOVE_LIMIT;
+  }
+
+  private static void addConflictVersion(ByteSink sink, ByteBuffer stored, int offset) {
+    Records.appendCopy(sink, stored, offset);
   }
 
   private static void addReplacedRecord(ByteSink sink, ByteBuffer stored, int offset) {
@@ -94,18 +104,23 @@ final class OpenRule implements ApplyHook {
   @Override
   public void onBatchLogged() {
     for (int cutoffIndex = 0; cutoffIndex < times.length; cutoffIndex++) {
-      ByteSink sink = displacedRecords[cutoffIndex];
-      if (sink.getSize() == 0) {
-        continue;
-      } else if (spaces.canJoinOpenCommit(sink.getSize())) {
-        spaces.mergeRecords(cutoffs.get(cutoffIndex).getOpenSpaceId(), sink.toBuffer());
-      } else {
-        capacityListener.accept(cutoffs.get(cutoffIndex), sink.getSize());
-      }
-      if (sink.getSize() > MAX_RETAINED_SINK_BYTES) {
-        sink.release();
-      }
-      sink.clear();
+      LocalCutoff local = cutoffs.get(cutoffIndex);
+      flushRecords(local, local.getOpenSpaceId(), displacedRecords[cutoffIndex]);
+      flushRecords(local, local.getConflictSpaceId(), conflictVersions[cutoffIndex]);
     }
+  }
+
+  private void flushRecords(LocalCutoff local, int spaceId, ByteSink sink) {
+    if (sink.getSize() > 0 && local.hasOpenSpace()) {
+      if (spaces.canJoinOpenCommit(sink.getSize())) {
+        spaces.mergeRecords(spaceId, sink.toBuffer());
+      } else {
+        capacityListener.accept(local, sink.getSize());
+      }
+    }
+    if (sink.getSize() > MAX_RETAINED_SINK_BYTES) {
+      sink.release();
+    }
+    sink.clear();
   }
 }

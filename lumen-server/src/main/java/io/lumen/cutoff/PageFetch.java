@@ -9,6 +9,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Member;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ final class PageFetch {
   final long startNanos;
   private final NodeContext context;
   private final PeerLinks links;
-  private final List<Member> sources;
+  private final List<Member> sources = new ArrayList<>();
   private final Consumer<PageFetch> listener;
   private final Map<Member, Page> pages = new LinkedHashMap<>();
   private boolean isClosed;
@@ -41,11 +42,29 @@ final class PageFetch {
       Consumer<PageFetch> listener) {
     this.context = context;
     this.links = links;
-    this.sources = sources;
     this.request = request;
     this.listener = listener;
     startNanos = context.scheduler.getNanos();
-    sources.forEach(this::requestPage);
+    addSources(sources);
+  }
+
+  /** Asks those of {@code members} that it has not asked yet. */
+  void addSources(List<Member> members) {
+    for (Member member : members) {
+      if (!sources.contains(member)) {
+        sources.add(member);
+        requestPage(member);
+      }
+    }
+  }
+
+  int getSourceCount() {
+    return sources.size();
+  }
+
+  /** Returns the pages of the sources that hold the requested partitions. */
+  List<Page> getHeldPages() {
+    return pages.values().stream().filter(Page::isHeld).toList();
   }
 
   void close() {

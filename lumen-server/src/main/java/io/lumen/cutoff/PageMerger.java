@@ -1,26 +1,34 @@
 package io.lumen.cutoff;
 
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.ring.ReplicaSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects each key's highest version from the pages of several homes. Among its values, the one of
  * the most homes wins, and then the one that was received first.
+ *
+ * <p>A version is <em>contested</em> if only one voter answers with it, and it is known to have
+ * another value after the cut-off's time. If two other voters have answered, it was never
+ * acknowledged, and their answers cover every write that was. Otherwise the key is undecided.
  */
 final class PageMerger {
-  /** One value of the highest version so far. */
+  /** One value of one version. A key's candidates form a list, by descending version. */
   private static final class Candidate {
     final long keyHash;
     ByteBuffer buffer;
     int offset;
     int pageMask;
-    @Nullable Candidate otherValue;
+    boolean hasLaterValue;
+    @Nullable Candidate next;
 
     Candidate(long keyHash, ByteBuffer buffer, int offset, int pageMask) {
       this.keyHash = keyHash;
@@ -28,105 +36,195 @@ final class PageMerger {
       this.offset = offset;
       this.pageMask = pageMask;
     }
+
+    int compareVersion(ByteBuffer other, int otherOffset) {
+      return Records.compareIgnoringValues(buffer, offset, other, otherOffset);
+    }
   }
 
+  private interface KeyVisitor {
+    /** {@code slot} is that of the record's key, and may be empty. */
+    void visitRecord(int slot, long keyHash, ByteBuffer buffer, int offset);
+  }
+
+  private final List<Page> pages;
+  private final long end;
+  private final int voterMask;
   private final RecordBatch batch = new RecordBatch();
-  private final List<Candidate> candidates = new ArrayList<>();
 
-  /** Open addressing by key hash. */
-  private @Nullable Candidate[] slots = new Candidate[0];
+  /** Each key's first candidate, with open addressing by key hash. */
+  private final @Nullable Candidate[] slots;
 
-  /**
-   * Returns the merged records before the position {@code end}.
-   *
-   * @param omittedPageMask a record is left out if a page with a bit in this mask has it
-   */
-  ByteBuffer mergePages(List<Page> pages, long end, int omittedPageMask) {
-    int totalBytes = pages.stream().mapToInt(page -> page.records().limit()).sum();
-    slots = new Candidate[Integer.highestOneBit(totalBytes / Records.HEADER_BYTES + 1) * 2];
+  /** The occupied slots, in the order of the pages. */
+  private final int[] usedSlots;
+
+  private int keyCount;
+  private boolean hasTie;
+  private byte @Nullable [] undecidedKey;
+
+  private PageMerger(List<Page> pages, long end, int voterCount) {
+    this.pages = pages;
+    this.end = end;
+    voterMask = (1 << voterCount) - 1;
+    int maxKeyCount =
+        pages.stream().mapToInt(page -> page.records().limit()).sum() / Records.HEADER_BYTES;
+    slots = new Candidate[Integer.highestOneBit(maxKeyCount + 1) * 2];
+    usedSlots = new int[maxKeyCount];
+  }
+
+  /** Returns the merged records before the position {@code end}. */
+  static MergedPage computeResult(List<Page> pages, long end) {
+    return new PageMerger(pages, end, pages.size()).mergePages(0, Frame.EMPTY_BODY);
+  }
+
+  /** Returns what {@code ownPage} lacks of the merged records, and the others' conflicts. */
+  static MergedPage computeAdditions(List<Page> otherPages, Page ownPage, boolean isOwnPageVoter) {
+    List<Page> pages = new ArrayList<>(otherPages);
+    pages.add(ownPage);
+    var merger =
+        new PageMerger(pages, ownPage.end(), isOwnPageVoter ? pages.size() : otherPages.size());
+    var conflicts = new ByteSink();
+    otherPages.forEach(page -> conflicts.put(page.conflicts()));
+    return merger.mergePages(1 << otherPages.size(), conflicts.toBuffer());
+  }
+
+  /** Omits a record if a page with a bit in {@code omittedPageMask} has it. */
+  private MergedPage mergePages(int omittedPageMask, ByteBuffer conflicts) {
     for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
-      addPage(pages.get(pageIndex).records(), end, 1 << pageIndex);
+      int pageMask = 1 << pageIndex;
+      visitRecords(
+          pages.get(pageIndex).records(),
+          (slot, keyHash, buffer, offset) -> addRecord(slot, keyHash, buffer, offset, pageMask));
     }
-    var merged = new ByteSink(totalBytes / Math.max(1, pages.size()));
-    for (Candidate candidate : candidates) {
-      Candidate winner = selectValue(candidate);
-      if ((winner.pageMask & omittedPageMask) == 0) {
+    if (hasSingleVoterAnswer()) {
+      for (Page page : pages) {
+        visitRecords(page.laterVersions(), this::markLaterValue);
+        visitRecords(page.conflicts(), this::markConflict);
+      }
+    }
+    var merged = new ByteSink(pages.isEmpty() ? 0 : pages.getFirst().records().limit());
+    for (int index = 0; index < keyCount; index++) {
+      Candidate winner = selectAnswer(slots[usedSlots[index]]);
+      if (winner != null && (winner.pageMask & omittedPageMask) == 0) {
         Records.appendCopy(merged, winner.buffer, winner.offset);
       }
     }
-    candidates.clear();
-    slots = new Candidate[0];
-    return merged.toBuffer();
+    return new MergedPage(end, merged.toBuffer(), conflicts, hasTie, undecidedKey);
   }
 
-  private void addPage(ByteBuffer records, long end, int pageMask) {
-    for (int offset = 0; offset < records.limit(); ) {
-      offset = batch.wrapPrefix(records, offset, records.limit(), 0);
+  private void visitRecords(ByteBuffer records, KeyVisitor visitor) {
+    for (int next = 0; next < records.limit(); ) {
+      next = batch.wrapPrefix(records, next, records.limit(), Records.ABSENT);
       for (int index = 0; index < batch.getCount(); index++) {
-        if (Positions.compute(batch.getPartition(index), batch.getKeyHash(index)) < end) {
-          addRecord(batch.getKeyHash(index), records, batch.getOffset(index), pageMask);
+        long keyHash = batch.getKeyHash(index);
+        if (Positions.compute(batch.getPartition(index), keyHash) < end) {
+          int offset = batch.getOffset(index);
+          visitor.visitRecord(findSlot(keyHash, records, offset), keyHash, records, offset);
         }
       }
     }
   }
 
-  private void addRecord(long keyHash, ByteBuffer buffer, int offset, int pageMask) {
+  private int findSlot(long keyHash, ByteBuffer buffer, int offset) {
     for (int slot = (int) keyHash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
       Candidate candidate = slots[slot];
-      if (candidate == null) {
-        candidate = new Candidate(keyHash, buffer, offset, pageMask);
-        slots[slot] = candidate;
-        candidates.add(candidate);
-        return;
-      } else if (candidate.keyHash == keyHash
-          && Records.haveSameKey(candidate.buffer, candidate.offset, buffer, offset)) {
-        addVersion(candidate, buffer, offset, pageMask);
-        return;
+      if (candidate == null
+          || (candidate.keyHash == keyHash
+              && Records.haveSameKey(candidate.buffer, candidate.offset, buffer, offset))) {
+        return slot;
       }
     }
   }
 
-  private static void addVersion(Candidate first, ByteBuffer buffer, int offset, int pageMask) {
-    int order = Records.compareIgnoringValues(buffer, offset, first.buffer, first.offset);
-    if (order > 0) {
-      first.buffer = buffer;
-      first.offset = offset;
-      first.pageMask = pageMask;
-      first.otherValue = null;
-    } else if (order == 0) {
-      addValue(first, buffer, offset, pageMask);
+  private void addRecord(int slot, long keyHash, ByteBuffer buffer, int offset, int pageMask) {
+    if (slots[slot] == null) {
+      usedSlots[keyCount++] = slot;
     }
+    slots[slot] = insertRecord(slots[slot], keyHash, buffer, offset, pageMask);
   }
 
-  private static void addValue(Candidate candidate, ByteBuffer buffer, int offset, int pageMask) {
-    if (Records.isDuplicate(buffer, offset, candidate.buffer, candidate.offset)) {
-      candidate.pageMask |= pageMask;
-      if (Records.isReceivedEarlier(buffer, offset, candidate.buffer, candidate.offset)) {
-        candidate.buffer = buffer;
-        candidate.offset = offset;
-      }
-    } else if (candidate.otherValue == null) {
-      candidate.otherValue = new Candidate(candidate.keyHash, buffer, offset, pageMask);
-    } else {
-      addValue(candidate.otherValue, buffer, offset, pageMask);
-    }
-  }
-
-  private static Candidate selectValue(Candidate candidate) {
-    if (candidate.otherValue == null) {
+  /** Returns the first candidate of the list, after the record has joined it. */
+  private static Candidate insertRecord(
+      @Nullable Candidate first, long keyHash, ByteBuffer buffer, int offset, int pageMask) {
+    if (first == null || first.compareVersion(buffer, offset) < 0) {
+      var candidate = new Candidate(keyHash, buffer, offset, pageMask);
+      candidate.next = first;
       return candidate;
+    } else if (Records.isDuplicate(buffer, offset, first.buffer, first.offset)) {
+      first.pageMask |= pageMask;
+      if (Records.isReceivedEarlier(buffer, offset, first.buffer, first.offset)) {
+        first.buffer = buffer;
+        first.offset = offset;
+      }
+    } else {
+      first.next = insertRecord(first.next, keyHash, buffer, offset, pageMask);
     }
-    Candidate other = selectValue(candidate.otherValue);
-    int order = compareHomeCounts(candidate, other);
-    if (order == 0) {
-      order =
-          Records.compareCopiesWithValues(
-              candidate.buffer, candidate.offset, other.buffer, other.offset);
-    }
-    return order > 0 ? candidate : other;
+    return first;
   }
 
-  private static int compareHomeCounts(Candidate left, Candidate right) {
-    return Integer.bitCount(left.pageMask) - Integer.bitCount(right.pageMask);
+  private boolean hasSingleVoterAnswer() {
+    for (int index = 0; index < keyCount; index++) {
+      if (!isQuorum(Objects.requireNonNull(slots[usedSlots[index]]).pageMask)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isQuorum(int pageMask) {
+    return Integer.bitCount(pageMask & voterMask) >= ReplicaSet.QUORUM_SIZE;
+  }
+
+  private void markLaterValue(int slot, long keyHash, ByteBuffer versions, int offset) {
+    for (Candidate it = slots[slot]; it != null; it = it.next) {
+      it.hasLaterValue |=
+          it.compareVersion(versions, offset) == 0
+              && Records.getValueHash(it.buffer, it.offset)
+                  != Records.getValueHash(versions, offset);
+    }
+  }
+
+  /** A conflict may have replaced that of a lower version in its space, so it stands for those. */
+  private void markConflict(int slot, long keyHash, ByteBuffer conflicts, int offset) {
+    for (Candidate it = slots[slot]; it != null; it = it.next) {
+      it.hasLaterValue |= it.compareVersion(conflicts, offset) <= 0;
+    }
+  }
+
+  /** Returns null if the key has no answer, or is undecided. */
+  private @Nullable Candidate selectAnswer(@Nullable Candidate first) {
+    int excludedMask = 0;
+    for (Candidate next = first; next != null; ) {
+      Candidate winner = next;
+      int versionMask = winner.pageMask;
+      for (next = next.next;
+          next != null && next.compareVersion(winner.buffer, winner.offset) == 0;
+          next = next.next) {
+        versionMask |= next.pageMask;
+        winner = selectValue(winner, next);
+      }
+      if (!winner.hasLaterValue || isQuorum(versionMask)) {
+        hasTie |= versionMask != winner.pageMask && !isQuorum(winner.pageMask);
+        return winner;
+      }
+      excludedMask |= versionMask;
+      if (!isQuorum(~excludedMask)) {
+        undecidedKey = Records.copyKey(winner.buffer, winner.offset);
+        return null;
+      }
+    }
+    return null;
+  }
+
+  private Candidate selectValue(Candidate left, Candidate right) {
+    int order = compareHomeCounts(left.pageMask & voterMask, right.pageMask & voterMask);
+    if (order == 0) {
+      order = Records.compareCopiesWithValues(left.buffer, left.offset, right.buffer, right.offset);
+    }
+    return order > 0 ? left : right;
+  }
+
+  private static int compareHomeCounts(int leftPageMask, int rightPageMask) {
+    return Integer.bitCount(leftPageMask) - Integer.bitCount(rightPageMask);
   }
 }

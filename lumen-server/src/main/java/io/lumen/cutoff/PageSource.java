@@ -48,7 +48,7 @@ final class PageSource {
     } else if (context.committer.isSaturated()) {
       call.reply(Status.OVERLOADED);
     } else {
-      ByteSink page = encodePage(request);
+      ByteSink page = readPage(request).encode();
       context.committer.runWhenFlushed(page.getSize(), () -> call.reply(page.toBuffer()));
     }
   }
@@ -62,7 +62,7 @@ final class PageSource {
     return voting.isCaughtUp(set) && voting.isVoting(set);
   }
 
-  private ByteSink encodePage(Page.Request request) {
+  private Page readPage(Page.Request request) {
     LocalCutoff local = cutoffs.findCutoff(request.time());
     BitSet held = new BitSet();
     if (local != null) {
@@ -70,43 +70,59 @@ final class PageSource {
     }
     long end = Math.min(request.to(), PartitionSets.findRunEnd(held, request.from()));
     if (local == null || !held.get(Positions.getPartition(request.from()))) {
-      return Page.encodeHeader(new ByteSink(), false, end);
+      return Page.createMissing(end);
     }
-    ByteSink page = encodeRecords(local, request, end);
-    if (!request.isResult() && page.getSize() > MAX_OPEN_PAGE_BYTES) {
+    Page page = readRecords(local, request, end);
+    if (!request.isResult() && page.getRecordBytes() > MAX_OPEN_PAGE_BYTES) {
       cutoffs.abstain(local, "has too many large values at the position " + request.from());
-      return encodePage(request);
+      return readPage(request);
     }
     return page;
   }
 
   /** Returns a page that ends at {@code maxEnd} or before, whatever this home holds there. */
-  ByteSink encodeRecords(LocalCutoff local, Page.Request request, long maxEnd) {
+  Page readRecords(LocalCutoff local, Page.Request request, long maxEnd) {
     long from = request.from();
     int maxBytes = Math.clamp(request.maxBytes(), 1, MAX_REQUESTED_BYTES);
-    KeySpace space =
-        context
-            .store
-            .getSpaces()
-            .findSpace(request.isResult() ? local.getResultSpaceId() : local.getOpenSpaceId());
-    long end = space == null ? maxEnd : space.limitInterval(from, maxEnd, MAX_RECORDS, maxBytes);
-    if (!request.isResult()) {
-      end = context.store.limitInterval(from, end, MAX_RECORDS, maxBytes);
+    var records = new ByteSink(maxBytes + Records.HEADER_BYTES);
+    if (request.isResult()) {
+      long end = limitInterval(local.getResultSpaceId(), from, maxEnd, maxBytes);
+      copyRecords(local.getResultSpaceId(), from, end, records);
+      return new Page(true, true, end, records.toBuffer(), Frame.EMPTY_BODY, Frame.EMPTY_BODY);
     }
-    ByteSink page = Page.encodeHeader(new ByteSink(maxBytes + Records.HEADER_BYTES), true, end);
+    long end = limitInterval(local.getOpenSpaceId(), from, maxEnd, maxBytes);
+    end = limitInterval(local.getConflictSpaceId(), from, end, maxBytes);
+    end = context.store.limitInterval(from, end, MAX_RECORDS, maxBytes);
+    var laterVersions = new ByteSink();
+    var conflicts = new ByteSink();
+    copyRecords(local.getOpenSpaceId(), from, end, records);
+    copyRecords(local.getConflictSpaceId(), from, end, conflicts);
+    context.store.visit(
+        from,
+        end,
+        (buffer, offset, _) -> {
+          if (Records.getReceiveTime(buffer, offset) <= request.time()) {
+            Records.appendCopy(records, buffer, offset);
+          } else {
+            Records.appendVersion(laterVersions, buffer, offset);
+          }
+        });
+    boolean isRefreshed =
+        local.mergedPartitions.get(Positions.getPartition(from))
+            && PartitionSets.findRunEnd(local.mergedPartitions, from) >= end;
+    return new Page(
+        true, isRefreshed, end, records.toBuffer(), laterVersions.toBuffer(), conflicts.toBuffer());
+  }
+
+  private long limitInterval(int spaceId, long from, long to, int maxBytes) {
+    KeySpace space = context.store.getSpaces().findSpace(spaceId);
+    return space == null ? to : space.limitInterval(from, to, MAX_RECORDS, maxBytes);
+  }
+
+  private void copyRecords(int spaceId, long from, long to, ByteSink sink) {
+    KeySpace space = context.store.getSpaces().findSpace(spaceId);
     if (space != null) {
-      space.visit(from, end, (buffer, offset, _) -> Records.appendCopy(page, buffer, offset));
+      space.visit(from, to, (buffer, offset, _) -> Records.appendCopy(sink, buffer, offset));
     }
-    if (!request.isResult()) {
-      context.store.visit(
-          from,
-          end,
-          (buffer, offset, _) -> {
-            if (Records.getReceiveTime(buffer, offset) <= request.time()) {
-              Records.appendCopy(page, buffer, offset);
-            }
-          });
-    }
-    return page;
   }
 }

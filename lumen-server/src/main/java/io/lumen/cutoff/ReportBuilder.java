@@ -34,6 +34,7 @@ final class ReportBuilder {
               local.resultPartitions,
               local.abstentionCause,
               local.scarceResource,
+              local.failureCause,
               local.cutoff.storedState() == Cutoff.State.CLOSING
                   ? countReadings(local)
                   : Map.of()));

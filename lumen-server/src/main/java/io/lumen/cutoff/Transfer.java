@@ -1,24 +1,23 @@
 package io.lumen.cutoff;
 
+import io.lumen.peer.LogText;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
-import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
-import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
-import io.lumen.ring.Ring;
 import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.Admission.Verdict;
 import io.lumen.storage.BackgroundBudget;
 import io.lumen.storage.BackgroundBudget.Priority;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fills partitions of one of a cut-off's spaces from the old homes of a replica set, page by page,
@@ -49,11 +48,11 @@ final class Transfer {
       PeerLinks links,
       LocalCutoffs cutoffs,
       PageSource localSource,
-      PageMerger merger,
       BackgroundBudget budget,
       Consumer<Transfer> stepListener,
       Runnable passListener) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(Transfer.class);
   private static final long BUSY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long FULL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -67,11 +66,7 @@ final class Transfer {
   private final Environment environment;
   private final NodeContext context;
   private final BitSet pendingPartitions;
-  private final List<Member> allSources;
-
-  /** The sources that have sufficed for the previous page. */
-  private List<Member> sources;
-
+  private final SourceQuorum quorum;
   private @Nullable PageFetch fetch;
   private long position;
   private boolean isRunning;
@@ -92,12 +87,7 @@ final class Transfer {
     this.isRequired = isRequired;
     context = environment.context();
     pendingPartitions = partitions;
-    allSources =
-        set.homes().subList(0, Ring.RACK_COUNT).stream()
-            .filter(home -> home.transition() != Member.Transition.LOST)
-            .filter(home -> kind == Kind.COMPUTE_RESULT || home.diskId() != context.getDiskId())
-            .toList();
-    sources = allSources;
+    quorum = new SourceQuorum(context, local, set, kind, isRequired);
   }
 
   /** Returns whether a pass has ended, and its records are durable. */
@@ -107,6 +97,11 @@ final class Transfer {
 
   boolean isComplete() {
     return hasFinishedPass && pendingPartitions.isEmpty();
+  }
+
+  /** Returns whether it is a refresh that has not ended, and whose sources answer. */
+  boolean isRefreshProgressing() {
+    return kind == Kind.REFRESH_OPEN && !hasFinishedPass && (fetch == null || !fetch.isOverdue());
   }
 
   void cancel() {
@@ -120,8 +115,20 @@ final class Transfer {
       checkPages(fetch);
     } else if (!isRunning) {
       isRunning = true;
+      if (kind == Kind.COPY_OPEN && !hasFinishedPass) {
+        dropOwnEntries();
+      }
       requestPages();
     }
+  }
+
+  /**
+   * The live copy may have passed a losing value to the open space, where it would be a second
+   * vote. A new home gets each write after an old quorum, so the pages have all that it has
+   * acknowledged.
+   */
+  private void dropOwnEntries() {
+    context.store.getSpaces().dropPartitions(local.getOpenSpaceId(), pendingPartitions);
   }
 
   private void requestPages() {
@@ -146,7 +153,8 @@ final class Transfer {
             PartitionSets.findRunEnd(pendingPartitions, position),
             Math.min(
                 environment.budget().getStepBytes(), context.store.getCommitBufferBytes() / 16));
-    fetch = new PageFetch(context, environment.links(), sources, request, this::checkPages);
+    fetch =
+        new PageFetch(context, environment.links(), quorum.getSources(), request, this::checkPages);
   }
 
   private void finishPass() {
@@ -156,51 +164,22 @@ final class Transfer {
     environment.passListener().run();
   }
 
-  private int getRequiredSourceCount() {
-    return switch (kind) {
-      case REFRESH_OPEN -> 0;
-      case COPY_RESULT -> 1;
-      case COPY_OPEN, COMPUTE_RESULT -> ReplicaSet.QUORUM_SIZE;
-    };
-  }
-
-  /** A third open answer decides between two values, and covers for a rolled-back disk. */
-  private boolean awaitsFurtherSources(PageFetch current) {
-    return kind != Kind.COPY_RESULT
-        && !current.isSettled()
-        && (kind == Kind.REFRESH_OPEN || !current.isOverdue());
-  }
-
   private void checkPages(PageFetch current) {
-    Map<Member, Page> pages = current.getPages();
-    List<Member> holders =
-        pages.entrySet().stream()
-            .filter(it -> it.getValue().isHeld())
-            .map(Map.Entry::getKey)
-            .toList();
-    if (holders.size() >= getRequiredSourceCount()) {
-      if (!awaitsFurtherSources(current)) {
+    switch (quorum.evaluatePages(current)) {
+      case WAIT -> {}
+      case MERGE -> mergePages(current);
+      case SKIP -> {
         closeFetch();
-        sources =
-            kind == Kind.REFRESH_OPEN
-                ? allSources
-                : allSources.stream().filter(holders::contains).toList();
-        mergePages(current, pages.values().stream().filter(Page::isHeld).toList());
+        position =
+            findMinEnd(
+                current.getPages().values().stream().filter(it -> !it.isHeld()).toList(), current);
+        requestPages();
       }
-    } else if (current.isSettled() && sources.equals(allSources) && maySkip(pages.size())) {
-      closeFetch();
-      position = findMinEnd(pages.values().stream().filter(it -> !it.isHeld()).toList(), current);
-      requestPages();
-    } else if (current.isOverdue() || (current.isSettled() && !sources.equals(allSources))) {
-      closeFetch();
-      sources = allSources;
-      requestPages();
+      case RETRY -> {
+        closeFetch();
+        requestPages();
+      }
     }
-  }
-
-  /** A ring change loses what it skips, so that needs the answers of a quorum, if there is one. */
-  private boolean maySkip(int answerCount) {
-    return !isRequired || answerCount >= Math.min(ReplicaSet.QUORUM_SIZE, allSources.size());
   }
 
   private void closeFetch() {
@@ -214,44 +193,67 @@ final class Transfer {
     return pages.stream().mapToLong(Page::end).reduce(current.request.to(), Math::min);
   }
 
-  private void mergePages(PageFetch current, List<Page> heldPages) {
-    List<Page> pages = new ArrayList<>(heldPages);
-    int omittedPageMask = 0;
-    if (kind.fillsOpenSpace() && !pages.isEmpty()) {
-      // What this home answers already needs no entry.
-      omittedPageMask = 1 << pages.size();
-      ByteBuffer ownPage =
-          environment
-              .localSource()
-              .encodeRecords(local, current.request, findMinEnd(pages, current))
-              .toBuffer();
-      pages.add(Page.decode(new ByteSource(ownPage), current.request));
+  private void mergePages(PageFetch current) {
+    MergedPage merged = computeMergedPage(current);
+    if ((merged.hasTie() && quorum.awaitsRunningHome(current))
+        || (merged.undecidedKey() != null && quorum.awaitsDecidingHome(current))) {
+      return;
     }
-    long end = findMinEnd(pages, current);
-    storeRecords(
-        current,
-        kind == Kind.COPY_RESULT
-            ? pages.getFirst().records()
-            : environment.merger().mergePages(pages, end, omittedPageMask),
-        end);
+    closeFetch();
+    quorum.retainHolders(current);
+    // A refresh leaves such a key to the closing.
+    if (merged.undecidedKey() == null || kind == Kind.REFRESH_OPEN) {
+      storeRecords(current, merged);
+    } else {
+      reportUndecidedKey(merged.undecidedKey());
+    }
   }
 
-  private void storeRecords(PageFetch current, ByteBuffer records, long end) {
+  private MergedPage computeMergedPage(PageFetch current) {
+    List<Page> pages = current.getHeldPages();
+    long end = findMinEnd(pages, current);
+    if (kind == Kind.COPY_RESULT) {
+      return new MergedPage(end, pages.getFirst().records(), Frame.EMPTY_BODY, false, null);
+    } else if (kind == Kind.COMPUTE_RESULT || pages.isEmpty()) {
+      return PageMerger.computeResult(pages, end);
+    }
+    Page ownPage = environment.localSource().readRecords(local, current.request, end);
+    return PageMerger.computeAdditions(pages, ownPage, kind == Kind.REFRESH_OPEN);
+  }
+
+  private void reportUndecidedKey(byte[] key) {
+    LOG.warn(
+        "Too few homes remain to decide between two values of one version: cutoffTime={}, key={}",
+        local.cutoff.time(),
+        LogText.escapeKey(key));
+    String cause =
+        "could not decide between two values of one version in partition %d, and has logged the key"
+            .formatted(Partitions.compute(key));
+    if (kind == Kind.COMPUTE_RESULT) {
+      local.failureCause = cause;
+    } else {
+      environment.cutoffs().abstain(local, cause);
+      requestPages();
+    }
+  }
+
+  private void storeRecords(PageFetch current, MergedPage merged) {
     if (isCancelled || (kind.fillsOpenSpace() && !local.hasOpenSpace())) {
       requestPages();
       return;
     }
-    int byteCount = records.remaining();
+    int byteCount = merged.records().remaining() + merged.conflicts().remaining();
     Verdict verdict = byteCount == 0 ? Verdict.ADMITTED : admitRecords(byteCount);
     if (verdict == Verdict.BUSY) {
       context.committer.requestCommit();
-      context.scheduler.schedule(BUSY_RETRY_NANOS, () -> storeRecords(current, records, end));
+      context.scheduler.schedule(BUSY_RETRY_NANOS, () -> storeRecords(current, merged));
     } else if (verdict == Verdict.ADMITTED) {
       int spaceId = kind.fillsOpenSpace() ? local.getOpenSpaceId() : local.getResultSpaceId();
-      context.store.getSpaces().mergeRecords(spaceId, records);
+      context.store.getSpaces().mergeRecords(spaceId, merged.records());
+      context.store.getSpaces().mergeRecords(local.getConflictSpaceId(), merged.conflicts());
       local.scarceResource = "";
-      position = end;
-      completePartitions(current.request.from(), end);
+      position = merged.end();
+      completePartitions(current.request.from(), merged.end());
       finishStep(current);
     } else if (kind.fillsOpenSpace()) {
       environment.cutoffs().abstainForCapacity(local, byteCount);

@@ -82,7 +82,8 @@ final class NodeLifecycle {
   }
 
   private NodePhase findPhaseOfVerifiedMember() {
-    if (voting.isVotingEverywhere()) {
+    // It votes meanwhile, so that no write waits for a cut-off.
+    if (voting.isVotingEverywhere() && (phase == NodePhase.SERVING || !cutoffs.isRefreshing())) {
       return NodePhase.SERVING;
     }
     return getCopiedEpoch() == context.currentRing.getEpoch()
@@ -169,7 +170,9 @@ final class NodeLifecycle {
   private String describeCopy(String idleActivity) {
     CatchUpProgress progress = catchUp.getProgress();
     if (progress.getPendingPartitionCount() == 0) {
-      return cutoffs.hasCopied() ? idleActivity : "copying the records of cut-offs";
+      return cutoffs.hasCopied() && !cutoffs.isRefreshing()
+          ? idleActivity
+          : "copying the records of cut-offs";
     }
     int partitionCount = progress.plannedPartitionCount();
     if (!catchUp.isOutOfCapacity()) {

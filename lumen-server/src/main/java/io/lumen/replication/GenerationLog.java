@@ -1,5 +1,6 @@
 package io.lumen.replication;
 
+import io.lumen.peer.LogText;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.storage.WriteResult;
@@ -24,7 +25,7 @@ final class GenerationLog {
           && Records.isResetMarker(batch.getBuffer(), offset)) {
         LOG.info(
             "A key was reset: key={}, generation={}",
-            escapeKey(Records.copyKey(batch.getBuffer(), offset)),
+            LogText.escapeKey(Records.copyKey(batch.getBuffer(), offset)),
             Records.getGeneration(batch.getBuffer(), offset));
       }
     }
@@ -45,22 +46,10 @@ final class GenerationLog {
       LOG.warn(
           "Refusing {}; correct this clock or the writer's: key={}, generation={}, time={}, clockMillis={}",
           field,
-          escapeKey(Records.copyKey(buffer, offset)),
+          LogText.escapeKey(Records.copyKey(buffer, offset)),
           Records.getGeneration(buffer, offset),
           Records.getReceiveTime(buffer, offset),
           unixMillis);
     }
-  }
-
-  /** Percent-encodes the bytes that could end the log's line or field. */
-  static String escapeKey(byte[] key) {
-    var text = new StringBuilder();
-    for (byte next : key) {
-      text.append(
-          next > ' ' && next <= '~' && next != '%'
-              ? Character.toString(next)
-              : "%%%02X".formatted(next));
-    }
-    return text.toString();
   }
 }

@@ -1,6 +1,7 @@
 package io.lumen.replication;
 
 import io.lumen.network.LinkPool;
+import io.lumen.peer.LogText;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.ResetRequest;
 import io.lumen.peer.Seal;
@@ -160,7 +161,7 @@ public final class SealResolver {
     private ByteBuffer moveToNextGeneration(ByteBuffer record, ResetRequest cancelled) {
       LOG.info(
           "A reset was cancelled, because the key has a newer version: key={}, expected={}, stored={}",
-          GenerationLog.escapeKey(Records.copyKey(record, 0)),
+          LogText.escapeKey(Records.copyKey(record, 0)),
           request.expected(),
           KeyVersion.fromRecord(record, 0));
       if (Records.getSequence(record, 0) == Records.ABSENT) {

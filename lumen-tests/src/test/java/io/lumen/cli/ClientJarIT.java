@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMethod;
 import com.tngtech.archunit.core.domain.properties.HasModifiers;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.io.IOException;
@@ -61,6 +62,17 @@ class ClientJarIT {
         .containsAll(paths.stream().map(path -> path + ".java").toList());
     assertThat(listEntries("-javadoc"))
         .containsAll(paths.stream().map(path -> path + ".html").toList());
+  }
+
+  @Test
+  void exposesNoRelocatedTypeInTheCutoffApi() {
+    for (String name : List.of("CutoffInfo", "CutoffInfo$State", "CutoffView")) {
+      assertThat(classes.get("io.lumen.client." + name).getMethods())
+          .filteredOn(ClientJarIT::isExported)
+          .flatMap(JavaMethod::getAllInvolvedRawTypes)
+          .isNotEmpty()
+          .noneMatch(type -> type.getName().startsWith("io.lumen.internal."));
+    }
   }
 
   /**

@@ -227,6 +227,7 @@ public final class CheckedRequests {
         case CONFLICT -> checkCause(Invariant.OUTCOME, outcome, written::equals);
         default -> checkSaved();
       }
+      version.hasConflictOutcome |= outcome == Outcome.CONFLICT;
       if (outcome != Outcome.CONFLICT) {
         cluster.getDurability().check(Invariant.P1, version.meter, written, "at " + outcome);
         version.meter.recordAcknowledgement(written, cluster.getSimulation().getNanos());
@@ -250,6 +251,7 @@ public final class CheckedRequests {
           !isCertainConflict || cluster.getRings().getLatest().getEpoch() != epochAtStart,
           "%s is SAVED, but all homes held another value",
           version);
+      version.savedNanos = Math.min(version.savedNanos, cluster.getSimulation().getNanos());
       cluster.getSavedValues().recordSaved(version);
     }
 

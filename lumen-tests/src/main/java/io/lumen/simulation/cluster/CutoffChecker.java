@@ -4,18 +4,34 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.ring.Cutoff;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import io.lumen.storage.LookupVisitor;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Checks C1 to C4 for the cut-offs of the rings that nodes adopt, and for what is read of them. */
 final class CutoffChecker implements NodeListener {
   /** {@code time} is 0 for a key without a version. */
   private record Answer(Optional<Version> version, long time) {}
+
+  private record SentValue(ByteBuffer key, KeyVersion version, long valueHash) {
+    static SentValue fromRecord(ByteBuffer buffer, int offset) {
+      return new SentValue(
+          ByteBuffer.wrap(Records.copyKey(buffer, offset)),
+          KeyVersion.fromRecord(buffer, offset),
+          Records.getValueHash(buffer, offset));
+    }
+  }
 
   /** What is known of the cut-off of one time. */
   private static final class History {
@@ -28,6 +44,12 @@ final class CutoffChecker implements NodeListener {
   private final SimulatedCluster cluster;
   private final Map<Long, History> historiesByTime = new HashMap<>();
   private final Map<SimulatedNode, Ring> checkedRings = new HashMap<>();
+
+  /** Those that have replaced another value, or reached a home after a higher version. */
+  private final Set<SentValue> validValues = new HashSet<>();
+
+  /** The disks that held another value when a value reached them. */
+  private final Map<SentValue, Set<Long>> rejectingDiskIds = new HashMap<>();
 
   CutoffChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -52,7 +74,30 @@ final class CutoffChecker implements NodeListener {
       node.getNode().getCutoffs().measureUsage().stream()
           .filter(usage -> !usage.abstentionCause().isEmpty())
           .forEach(usage -> getHistory(usage.cutoff().time()).hasAbstention = true);
+    } else if (request.type().isReplication()) {
+      recordSentValues(node, request);
     }
+  }
+
+  private void recordSentValues(SimulatedNode node, Frame request) {
+    RecordBatch batch = new RecordBatch().wrapRecords(request.body());
+    ByteBuffer buffer = batch.getBuffer();
+    LookupVisitor visitor =
+        (index, stored, storedOffset, _) -> {
+          if (stored == null) {
+            return;
+          }
+          int offset = batch.getOffset(index);
+          int order = Records.compareIgnoringValues(stored, storedOffset, buffer, offset);
+          if (order > 0 || request.type() == FrameType.REPLACE_VALUES) {
+            validValues.add(SentValue.fromRecord(buffer, offset));
+          } else if (order == 0 && !Records.isDuplicate(stored, storedOffset, buffer, offset)) {
+            rejectingDiskIds
+                .computeIfAbsent(SentValue.fromRecord(buffer, offset), _ -> new HashSet<>())
+                .add(node.getDiskId());
+          }
+        };
+    node.getContext().store.lookUpInBackground(batch, visitor);
   }
 
   private void checkEntry(Ring ring, Cutoff cutoff) {
@@ -71,11 +116,22 @@ final class CutoffChecker implements NodeListener {
           Invariant.C4.check(
               !ring.getMetadata().forcedEpochs().isEmpty()
                   || (!history.wasClosed
-                      && (history.hasAbstention || cutoff.failure().contains("does not fit"))),
-              "%s has failed without a recovery, an abstention or a lack of capacity",
+                      && (history.hasAbstention
+                          || cutoff.failure().contains("does not fit")
+                          || hasFailedByConflict(cutoff))),
+              "%s has failed without a recovery, an abstention, a conflict or a lack of capacity",
               cutoff);
       default -> {}
     }
+  }
+
+  private boolean hasFailedByConflict(Cutoff cutoff) {
+    return cluster.getMeters().getAll().stream()
+        .filter(
+            meter -> cutoff.failure().contains("one version in partition " + meter.partition + ","))
+        .flatMap(meter -> meter.versions.stream())
+        .anyMatch(
+            it -> it.minTime <= cutoff.time() && it.meter.findVersions(it.keyVersion).size() > 1);
   }
 
   /** Checks a record that a read or a scan of the cut-off has returned for {@code meter}. */
@@ -96,6 +152,30 @@ final class CutoffChecker implements NodeListener {
         version,
         Math.max(records.getReceiveTime(index), version.minTime));
     checkAnswer(time, meter, new Answer(Optional.of(version), records.getReceiveTime(index)));
+    SentValue value = SentValue.fromRecord(records.getBuffer(), records.getOffset(index));
+    if (!validValues.contains(value)) {
+      checkWinningValue(time, version, rejectingDiskIds.getOrDefault(value, Set.of()).size());
+    }
+  }
+
+  /**
+   * A value that timed out may still count as a late write, once a higher version is stored. No
+   * fault excuses one that two homes have rejected for a value after the cut-off's time.
+   */
+  private void checkWinningValue(long time, Version answer, int rejectionCount) {
+    if (!answer.hasConflictOutcome && answer.meter.getLastVersion().isAbove(answer.keyVersion)) {
+      return;
+    }
+    for (Version other : answer.meter.findVersions(answer.keyVersion)) {
+      Invariant.C1.check(
+          other.equals(answer)
+              || other.savedNanos >= getHistory(time).closingStartNanos
+              || ((other.minTime <= time || rejectionCount < ReplicaSet.QUORUM_SIZE)
+                  && cluster.getSavedValues().mayBeReplaced(other)),
+          "the cut-off at %d has a value of %s that lost to a SAVED one",
+          time,
+          answer);
+    }
   }
 
   void checkAbsence(long time, Meter meter) {

@@ -102,7 +102,19 @@ final class CutoffTraffic {
 
   /** Half of them are late, and have a sequence that the workload has skipped or used. */
   private void writeReadings() {
-    workload.writeVersions(workload.chooseLiveMeters().stream().map(this::createReading).toList());
+    List<Version> readings = workload.chooseLiveMeters().stream().map(this::createReading).toList();
+    workload.writeVersions(readings);
+    if (random.nextInt(4) == 0) {
+      workload.writeVersions(readings.stream().map(this::createEarlierValue).toList());
+    }
+  }
+
+  /** It races with {@code reading}, so the homes may take values on both sides of a cut-off. */
+  private Version createEarlierValue(Version reading) {
+    Version version = reading.meter.createVersion(reading.keyVersion, random.nextInt(100));
+    version.foreignReceiveTime = reading.foreignReceiveTime - random.nextInt(30);
+    version.hasWriterTime = true;
+    return version;
   }
 
   private Version createReading(Meter meter) {

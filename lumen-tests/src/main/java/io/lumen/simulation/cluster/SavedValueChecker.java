@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SavedValueChecker implements NodeListener {
   /** The time and the latest ring at the first attempt to write any value of a version. */
-  private record FirstWrite(KeyVersion version, long nanos, Ring ring) {}
+  private record FirstWrite(long nanos, Ring ring) {}
+
+  private record MeterVersion(Meter meter, KeyVersion version) {}
 
   private final SimulatedCluster cluster;
-  private final Map<Meter, FirstWrite> firstWrites = new HashMap<>();
+  private final Map<MeterVersion, FirstWrite> firstWrites = new HashMap<>();
   private final Map<Meter, Version> savedValues = new HashMap<>();
   private final Map<SimulatedNode, MembershipView> checkedViews = new HashMap<>();
 
@@ -47,13 +49,9 @@ final class SavedValueChecker implements NodeListener {
   }
 
   void recordAttempt(Version version) {
-    FirstWrite first = firstWrites.get(version.meter);
-    if (first == null || version.keyVersion.isAbove(first.version())) {
-      long nowNanos = cluster.getSimulation().getNanos();
-      firstWrites.put(
-          version.meter,
-          new FirstWrite(version.keyVersion, nowNanos, cluster.getRings().getLatest()));
-    }
+    firstWrites.computeIfAbsent(
+        new MeterVersion(version.meter, version.keyVersion),
+        _ -> new FirstWrite(cluster.getSimulation().getNanos(), cluster.getRings().getLatest()));
   }
 
   void recordSaved(Version version) {
@@ -73,16 +71,15 @@ final class SavedValueChecker implements NodeListener {
         && saved.keyVersion.equals(observed.keyVersion)
         && observed.keyVersion.equals(observed.meter.getLastVersion())) {
       Invariant.SAVED_VALUE.check(
-          mayBeReplaced(saved.meter),
-          "another value of %s %s after the SAVED one",
-          saved,
-          occasion);
+          mayBeReplaced(saved), "another value of %s %s after the SAVED one", saved, occasion);
     }
   }
 
-  private boolean mayBeReplaced(Meter meter) {
-    FirstWrite first = requireNonNull(firstWrites.get(meter));
-    ReplicaSet set = cluster.getRings().getLatest().getReplicaSet(meter.partition);
+  /** Returns whether a fault since the first write of its version lets another value win. */
+  boolean mayBeReplaced(Version saved) {
+    FirstWrite first =
+        requireNonNull(firstWrites.get(new MeterVersion(saved.meter, saved.keyVersion)));
+    ReplicaSet set = cluster.getRings().getLatest().getReplicaSet(saved.meter.partition);
     return first.ring().getFeatureLevel() < Versions.GENERATION_LEVEL
         || set.isMoving()
         || set.hasChangedSince(first.ring().getEpoch())

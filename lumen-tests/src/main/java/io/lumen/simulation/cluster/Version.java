@@ -50,6 +50,10 @@ public final class Version {
   /** No home can have stored it with an earlier time, in Unix seconds. */
   long minTime = Long.MAX_VALUE;
 
+  /** When an attempt first ended as SAVED. */
+  long savedNanos = Long.MAX_VALUE;
+
+  boolean hasConflictOutcome;
   int attemptCount;
   private int refusalCount;
   private boolean hasAppeared;

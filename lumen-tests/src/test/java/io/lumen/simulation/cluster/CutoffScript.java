@@ -83,6 +83,15 @@ final class CutoffScript {
     assertThat(request(CutoffRequest.Kind.CLOSE)).isEmpty();
   }
 
+  /** Requests the closing, runs {@code action} a minute later, and waits for the closing. */
+  void closeDuring(Runnable action) {
+    runPastTime();
+    CompletableFuture<String> refusal = startRequest(CutoffRequest.Kind.CLOSE);
+    runFor(60_000);
+    action.run();
+    assertThat(cluster.join(refusal)).isEmpty();
+  }
+
   Cutoff getCutoff() {
     return Objects.requireNonNull(cluster.getRings().getLatest().getCutoffs().findCutoff(time));
   }
@@ -218,7 +227,7 @@ final class CutoffScript {
   }
 
   /** The source then refuses the request, and the connection stays usable. */
-  private static Frame clearEpoch(Frame request) {
+  static Frame clearEpoch(Frame request) {
     return new Frame(
         request.type(),
         request.status(),
@@ -236,6 +245,29 @@ final class CutoffScript {
     node.start();
     runUntil(() -> cluster.getRings().getLatest().findMember(node.getDiskId()) != null);
     cluster.waitUntilStable();
+  }
+
+  /**
+   * Saves the value "before" on A and B, rolls A's disk back, writes a later reading, and lets A
+   * catch up. Only the writer has seen A's vote, so A keeps its disk ID.
+   */
+  void rollBackReadingOfFirstHome() {
+    Gateway writer = cluster.addDirectClient();
+    runFor(3000);
+    SimulatedDisk.Snapshot snapshot = a.getDisk().takeSnapshot();
+    long diskId = a.getDiskId();
+    cluster
+        .getNetwork()
+        .partition(List.of(a.getAddress()), List.of(b.getAddress(), c.getAddress()));
+    cluster.getNetwork().partition(List.of(writer.getAddress()), List.of(c.getAddress()));
+    assertThat(write(writer, createRecord(KEY, 1, 0, "before"))).containsExactly(Outcome.SAVED);
+    writer.thread().getProcess().powerOff();
+    cluster.getDurability().loseDisk(a, disk -> disk.restore(snapshot));
+    write(2, 1, "after");
+    cluster.getNetwork().heal();
+    a.start();
+    cluster.waitUntilStable();
+    assertThat(a.getDiskId()).isEqualTo(diskId);
   }
 
   static byte[] toBytes(String text) {

@@ -11,7 +11,6 @@ import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffRequest.Kind;
 import io.lumen.ring.CutoffSchedule;
-import io.lumen.simulation.FrameRule;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
@@ -130,26 +129,6 @@ class CutoffTest {
     var schedule = new CutoffSchedule(timeOfDay, ZoneOffset.UTC, closeAfterSeconds, keepCount);
     var request = new CutoffRequest(Kind.SCHEDULE, 0, 0, schedule);
     assertThat(script.cluster.join(script.cluster.getOperator().changeCutoffs(request))).isEmpty();
-  }
-
-  @Test
-  void keepsASupersededValueThatOneVoterRejectedAsAConflict() {
-    var script = new CutoffScript();
-    script.createCutoff();
-    script.write(1, 1, "after");
-    List<FrameRule> rules = script.dropRepair();
-    script.writeOnlyTo(script.createRecord(KEY, 2, 2, "timed out"), script.a);
-    script.c.powerOff();
-
-    assertThat(script.writeOnlyTo(script.createRecord(KEY, 1, 0, "before"), script.a, script.b))
-        .isEqualTo(Outcome.SUPERSEDED);
-    script.holds.release(rules);
-    script.c.start();
-    script.cluster.waitUntilStable();
-    script.a.powerOff();
-    script.closeCutoff();
-
-    assertThat(script.read()).isEqualTo("before");
   }
 
   @Test

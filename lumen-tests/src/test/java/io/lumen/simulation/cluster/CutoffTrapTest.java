@@ -34,6 +34,8 @@ class CutoffTrapTest {
         createTrap(Mutation.CUTOFF_LOSES_REPLACED_VERSION, CutoffTrapTest::swapMeter),
         createTrap(Mutation.CUTOFF_IGNORES_SUPERSEDED_WRITE, CutoffTrapTest::writeBackfill),
         createTrap(Mutation.CUTOFF_TAKES_CONFLICT, CutoffTrapTest::writeConflict),
+        createTrap(Mutation.CUTOFF_FORGETS_CONFLICT, CutoffTrapTest::overwriteWinningValue),
+        createTrap(Mutation.CUTOFF_IGNORES_LATER_VALUE, CutoffTrapTest::timeOutLosingValue),
         createTrap(Mutation.CUTOFF_EARLIER_VALUE_WINS, CutoffTrapTest::saveLaterValue),
         createTrap(Mutation.GENERATIONS_ARE_EQUAL, CutoffTrapTest::correctGarbageSequence),
         createTrap(Mutation.CUTOFF_TRUSTS_LIVE_RECORDS, CutoffTrapTest::replaceBothHolders),
@@ -45,7 +47,9 @@ class CutoffTrapTest {
         createTrap(Mutation.CUTOFF_READ_BEFORE_CLOSING, CutoffTrapTest::abandonAttempt),
         createTrap(Mutation.CUTOFF_CLOSES_ON_ONE_HOME, CutoffTrapTest::loseDiskAtClosing),
         createTrap(Mutation.CUTOFF_READ_WITHOUT_RESULT, CutoffTrapTest::readAtLaggingHome),
-        createTrap(Mutation.CUTOFF_NO_REFRESH, CutoffTrapTest::rollBackWithoutWitness),
+        createTrap(Mutation.CUTOFF_TRUSTS_LIVE_RECORDS, CutoffTrapTest::rollBackWithoutWitness),
+        createTrap(Mutation.CUTOFF_REFRESH_SKIPS_HOME, CutoffTrapTest::stopHolderDuringRefresh),
+        createTrap(Mutation.CUTOFF_BEFORE_REFRESH, CutoffTrapTest::delayHolderDuringRefresh),
         createTrap(Mutation.CUTOFF_SURVIVES_RECOVERY, CutoffTrapTest::recoverLostQuorum),
         createTrap(Mutation.CUTOFF_SURVIVES_RECOVERY, CutoffTrapTest::forceEpochWhileClosing),
         createTrap(Mutation.NO_ERASURE, CutoffTrapTest::dropDeletedValue));
@@ -100,6 +104,30 @@ class CutoffTrapTest {
     script.write(1, -30, "early");
     script.write(2, 1, "after");
     assertThat(script.write(2, 0, "conflict")).isEqualTo(Outcome.CONFLICT);
+    closeAndExpect(script, "early");
+  }
+
+  /** B and C save a value after the cut-off's time, and repair is off. */
+  private static void saveValueOfTwoHomes(CutoffScript script) {
+    script.createCutoff();
+    script.write(1, -30, "early");
+    script.dropRepair();
+    assertThat(script.writeOnlyTo(script.createRecord(KEY, 2, 1, "saved"), script.b, script.c))
+        .isEqualTo(Outcome.SAVED);
+  }
+
+  private static void overwriteWinningValue(CutoffScript script) {
+    saveValueOfTwoHomes(script);
+    assertThat(script.writeOnlyTo(script.createRecord(KEY, 2, 0, "loser"), script.a, script.b))
+        .isEqualTo(Outcome.CONFLICT);
+    script.write(3, 2, "after");
+    closeAndExpect(script, "early");
+  }
+
+  private static void timeOutLosingValue(CutoffScript script) {
+    saveValueOfTwoHomes(script);
+    assertThat(script.writeOnlyTo(script.createRecord(KEY, 2, 0, "loser"), script.a))
+        .isEqualTo(Outcome.TIMEOUT);
     closeAndExpect(script, "early");
   }
 
@@ -281,34 +309,32 @@ class CutoffTrapTest {
     }
   }
 
-  /** Only the writer has seen A's vote, so A keeps its disk ID. */
   private static void rollBackWithoutWitness(CutoffScript script) {
     script.createCutoff();
-    Gateway writer = script.cluster.addDirectClient();
-    script.runFor(3000);
-    SimulatedDisk.Snapshot snapshot = script.a.getDisk().takeSnapshot();
-    long diskId = script.a.getDiskId();
-    script
-        .cluster
-        .getNetwork()
-        .partition(
-            List.of(script.a.getAddress()), List.of(script.b.getAddress(), script.c.getAddress()));
-    script
-        .cluster
-        .getNetwork()
-        .partition(List.of(writer.getAddress()), List.of(script.c.getAddress()));
-    assertThat(script.write(writer, script.createRecord(KEY, 1, 0, "before")))
-        .containsExactly(Outcome.SAVED);
-    writer.thread().getProcess().powerOff();
-    script.cluster.getDurability().loseDisk(script.a, disk -> disk.restore(snapshot));
-    script.write(2, 1, "after");
-    script.cluster.getNetwork().heal();
-    script.a.start();
-    script.cluster.waitUntilStable();
+    script.rollBackReadingOfFirstHome();
     script.runPastTime();
-    assertThat(script.a.getDiskId()).isEqualTo(diskId);
     script.b.powerOff();
     closeAndExpect(script, "before");
+  }
+
+  /** A has caught up with B's live records, but has not got B's open answers when B stops. */
+  private static void stopHolderDuringRefresh(CutoffScript script) {
+    script.createCutoff();
+    List<FrameRule> rules = script.blockFetchesTo(script.b);
+    script.rollBackReadingOfFirstHome();
+    script.b.powerOff();
+    script.holds.release(rules);
+    script.closeDuring(script.b::start);
+    assertThat(script.read()).isEqualTo("before");
+  }
+
+  /** B runs, but sends no page for a minute. */
+  private static void delayHolderDuringRefresh(CutoffScript script) {
+    script.createCutoff();
+    List<FrameRule> rules = script.blockFetchesTo(script.b);
+    script.rollBackReadingOfFirstHome();
+    script.closeDuring(() -> script.holds.release(rules));
+    assertThat(script.read()).isEqualTo("before");
   }
 
   private static void recoverLostQuorum(CutoffScript script) {
@@ -352,6 +378,30 @@ class CutoffTrapTest {
     script.runFor(420_000);
     assertThat(script.cluster.getNodes())
         .noneMatch(it -> it.getDisk().containsBytes(toBytes(secret)));
+  }
+
+  @Test
+  void keepsARolledBackReadingWhoseOtherDiskIsLostOnceItsHomeServes() {
+    var script = new CutoffScript();
+    script.createCutoff();
+    script.rollBackReadingOfFirstHome();
+    script.replaceDisk(script.b);
+
+    closeAndExpect(script, "before");
+  }
+
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void lacksARolledBackReadingWhoseOtherDiskIsLostDuringTheRefresh() {
+    var script = new CutoffScript();
+    script.createCutoff();
+    List<FrameRule> rules = script.blockFetchesTo(script.b);
+    script.rollBackReadingOfFirstHome();
+    script.b.powerOff();
+    script.holds.release(rules);
+    script.replaceDisk(script.b);
+
+    closeAndExpect(script, "");
   }
 
   @Test

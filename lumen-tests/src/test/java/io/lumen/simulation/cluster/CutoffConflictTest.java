@@ -1,0 +1,219 @@
+package io.lumen.simulation.cluster;
+
+import static io.lumen.simulation.cluster.CutoffScript.KEY;
+import static io.lumen.simulation.cluster.CutoffScript.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
+import io.lumen.ring.CutoffRequest.Kind;
+import io.lumen.simulation.FrameRule;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cut-offs of a key that has two values for one version. Repair is off unless a test starts it. */
+class CutoffConflictTest {
+  private final CutoffScript script = new CutoffScript();
+  private List<FrameRule> repairRules;
+
+  @BeforeEach
+  void writeEarlyReading() {
+    script.createCutoff();
+    script.write(1, -30, "early");
+    repairRules = script.dropRepair();
+  }
+
+  private Outcome writeOnlyTo(
+      long sequence, long offsetSeconds, String value, SimulatedNode... homes) {
+    return script.writeOnlyTo(script.createRecord(KEY, sequence, offsetSeconds, value), homes);
+  }
+
+  /** Only A takes the value "loser", and then no home has the saved value any more. */
+  private void overwriteRejectedValue() {
+    assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
+    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.CONFLICT);
+    script.write(3, 2, "after");
+    script.holds.release(repairRules);
+  }
+
+  private void replaceSecondNode() {
+    script.cluster.addNode(script.b.getRack()).start();
+    script.runFor(15_000);
+    script.cluster.waitUntilStable();
+    script.cluster.getOperator().remove(script.b);
+    script.cluster.waitUntilStable();
+    assertThat(script.cluster.getRings().getLatest().findMember(script.b.getDiskId())).isNull();
+  }
+
+  private void closeAndExpect(String expectedValue) {
+    script.closeCutoff();
+    assertThat(script.read()).isEqualTo(expectedValue);
+  }
+
+  @Test
+  void omitsATimedOutValueThatRepairHasReplaced() {
+    assertThat(writeOnlyTo(2, 0, "loser", script.a)).isEqualTo(Outcome.TIMEOUT);
+    assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
+    script.holds.release(repairRules);
+    script.runFor(600_000);
+    script.write(3, 2, "after");
+
+    closeAndExpect("early");
+  }
+
+  @Test
+  void keepsASavedValueThatOneHomeRejected() {
+    writeOnlyTo(2, 1, "loser", script.c);
+    assertThat(writeOnlyTo(2, 0, "saved", script.a, script.b)).isEqualTo(Outcome.SAVED);
+    assertThat(writeOnlyTo(2, 0, "saved", script.a, script.c)).isEqualTo(Outcome.CONFLICT);
+
+    closeAndExpect("saved");
+  }
+
+  @Test
+  void omitsARejectedValueAfterACrashOfAllNodes() {
+    overwriteRejectedValue();
+    script.cluster.getNodes().forEach(SimulatedNode::powerOff);
+    script.cluster.getNodes().forEach(SimulatedNode::start);
+    script.cluster.waitUntilStable();
+
+    closeAndExpect("early");
+  }
+
+  @Test
+  void omitsARejectedValueAfterTheRejectingHomeHasLeft() {
+    overwriteRejectedValue();
+    replaceSecondNode();
+
+    closeAndExpect("early");
+  }
+
+  @Test
+  void waitsForTheThirdHomeIfOnlyThatCanDecide() {
+    overwriteRejectedValue();
+    script.c.powerOff();
+
+    script.closeDuring(script.c::start);
+
+    assertThat(script.read()).isEqualTo("early");
+  }
+
+  @Test
+  void failsIfTheHomeThatCouldDecideIsLost() {
+    overwriteRejectedValue();
+    script.replaceDisk(script.c);
+    script.runPastTime();
+
+    assertThat(script.request(Kind.CLOSE)).contains("is failed", "two values of one version");
+  }
+
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void keepsARejectedValueThatASecondHomeGotAfterAHigherVersion() {
+    assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
+    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.CONFLICT);
+    script.write(3, 2, "after");
+    assertThat(writeOnlyTo(2, 0, "loser", script.c)).isEqualTo(Outcome.TIMEOUT);
+
+    closeAndExpect("loser");
+  }
+
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void keepsARejectedValueIfTheOnlyRejectingHomeIsLost() {
+    overwriteRejectedValue();
+    script.replaceDisk(script.b);
+
+    closeAndExpect("loser");
+  }
+
+  @Test
+  void omitsALosingValueThatANewHomeHasCopied() {
+    assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
+    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.CONFLICT);
+    replaceSecondNode();
+
+    closeAndExpect("early");
+  }
+
+  @Test
+  void waitsForASlowThirdHomeBetweenTwoValuesBeforeItsTime() {
+    writeOnlyTo(2, 0, "loser", script.a);
+    assertThat(writeOnlyTo(2, 0, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
+    script.write(3, 1, "after");
+    List<FrameRule> rules = script.blockFetchesTo(script.c);
+
+    script.closeDuring(() -> script.holds.release(rules));
+
+    assertThat(script.read()).isEqualTo("saved");
+  }
+
+  /** Without the writer's time, the homes' clocks are still before the cut-off's time. */
+  private RecordList createReadingBeforeCutoff(boolean hasWriterTime) {
+    assertThat(script.getNow()).isLessThan(script.time - 1);
+    return hasWriterTime
+        ? script.createRecord(KEY, 2, 0, "before")
+        : new RecordList().add(toBytes(KEY), 2, toBytes("before"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsASupersededValueThatOneVoterRejected(boolean hasWriterTime) {
+    script.write(2, 1, "after");
+    writeOnlyTo(3, 2, "timed out", script.a);
+    script.c.powerOff();
+
+    assertThat(script.writeOnlyTo(createReadingBeforeCutoff(hasWriterTime), script.a, script.b))
+        .isEqualTo(Outcome.SUPERSEDED);
+    script.holds.release(repairRules);
+    script.c.start();
+    script.cluster.waitUntilStable();
+    script.a.powerOff();
+
+    closeAndExpect("before");
+  }
+
+  /** All homes reject the value, and the router infers its outcome from its own earlier write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsASupersededValueThatOvertookAHigherVersion(boolean hasWriterTime) {
+    script.write(2, 1, "after");
+    List<FrameRule> rules =
+        script.cluster.getAddresses().stream()
+            .map(
+                home ->
+                    FrameRule.rewriteFrames(
+                        script.client.getAddress(),
+                        home,
+                        frame -> isReplicationOfSequence(frame, 3),
+                        CutoffScript::clearEpoch))
+            .toList();
+    rules.forEach(script.cluster.getNetwork()::addRule);
+    RecordList higher = script.createRecord(KEY, 3, 2, "higher");
+    CompletableFuture<Outcome[]> higherOutcomes =
+        script.submit(script.client, it -> it.write(higher));
+    script.runFor(50);
+    RecordList lower = createReadingBeforeCutoff(hasWriterTime);
+    CompletableFuture<Outcome[]> lowerOutcomes =
+        script.submit(script.client, it -> it.write(lower));
+    script.runFor(500);
+    assertThat(higherOutcomes).isNotDone();
+    script.holds.release(rules);
+
+    assertThat(script.cluster.join(higherOutcomes)).containsExactly(Outcome.SAVED);
+    assertThat(script.cluster.join(lowerOutcomes)).containsExactly(Outcome.SUPERSEDED);
+    closeAndExpect("before");
+  }
+
+  private static boolean isReplicationOfSequence(Frame frame, long sequence) {
+    return frame.type() == FrameType.REPLICATE
+        && Records.getSequence(frame.body(), frame.body().position()) == sequence;
+  }
+}
