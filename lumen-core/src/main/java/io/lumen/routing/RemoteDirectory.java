@@ -13,6 +13,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
 import io.lumen.protocol.Role;
 import io.lumen.protocol.Status;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -208,8 +209,36 @@ public final class RemoteDirectory implements Directory, LinkOwner {
       pollSource(createSource(preferredSource));
     } else if (source != null) {
       refreshedEpoch = preferredSource == null ? refreshedEpoch : getEpoch();
+      pollAgain(source);
+    }
+  }
+
+  /**
+   * Polls {@code source}, or the next address if the known ones cannot give some replica set a
+   * quorum. A node that has restarted while it is cut off from its peers knows only its own.
+   */
+  private void pollAgain(Source source) {
+    if (lacksQuorumAddresses()) {
+      closeSources("the node lacks the addresses of a quorum");
+      idleSource = null;
+      pollNextAddress();
+    } else {
       pollSource(source);
     }
+  }
+
+  private boolean lacksQuorumAddresses() {
+    return ring != null
+        && endpoints.size() < ring.getMembers().size()
+        && ring.getReplicaSets().stream().anyMatch(set -> !set.isQuorum(findAddressedMask(set)));
+  }
+
+  private int findAddressedMask(ReplicaSet set) {
+    int mask = 0;
+    for (int index = 0; index < set.homes().size(); index++) {
+      mask |= endpoints.containsKey(set.homes().get(index).diskId()) ? 1 << index : 0;
+    }
+    return mask;
   }
 
   /**
@@ -238,7 +267,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private void tick() {
     long nowNanos = scheduler.getNanos();
     if (idleSource != null) {
-      pollSource(idleSource);
+      pollAgain(idleSource);
       return;
     }
     scheduleHedgeTick();
@@ -368,7 +397,9 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     closeSources("another node has answered");
     idleSource = source;
     hasSwitchedSource = false;
-    untriedAddresses.clear();
+    if (!lacksQuorumAddresses()) {
+      untriedAddresses.clear();
+    }
     long delayNanos = Math.max(INTERVAL_PER_LATENCY * latencyNanos, firstHedgeDelayNanos * 3 / 4);
     firstHedgeDelayNanos = Math.min(Math.max(delayNanos, HEDGE_DELAY_NANOS), MAX_HEDGE_DELAY_NANOS);
     long costNanos = Math.max(latencyNanos, 2 * source.link().getSendIntervalNanos());

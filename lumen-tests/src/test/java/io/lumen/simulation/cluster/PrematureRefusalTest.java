@@ -172,6 +172,24 @@ class PrematureRefusalTest extends RingChangeFixture {
     }
   }
 
+  /** The first seed has restarted while it is cut off from its peers, so it knows no address. */
+  @Test
+  void newClientLeavesASeedThatLacksTheAddressesOfTheHomes() {
+    startCluster(3);
+    SimulatedNode seed = getNode(0);
+    seed.kill();
+    cluster
+        .getNetwork()
+        .partition(
+            List.of(seed.getAddress()), List.of(getNode(1).getAddress(), getNode(2).getAddress()));
+    seed.start();
+    runForSeconds(1);
+
+    client = cluster.addDirectClient();
+
+    assertNewKeyIsSaved();
+  }
+
   private long countSharedHomes(Meter left, Meter right) {
     List<Member> leftHomes = getRing().getReplicaSet(left.partition).homes();
     return getRing().getReplicaSet(right.partition).homes().stream()
