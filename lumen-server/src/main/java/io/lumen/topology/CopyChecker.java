@@ -12,6 +12,7 @@ import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
+import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -95,7 +96,8 @@ public final class CopyChecker {
   private String findShortage(StoreUsage copied) {
     RecordStore store = context.store;
     // A joining node's own records are either part of the copy or dropped.
-    boolean isMember = context.currentRing.findSelf() != null;
+    Member self = context.currentRing.findSelf();
+    boolean isMember = self != null && !self.isJoining();
     StoreUsage required = isMember ? copied.add(StoreUsage.measure(store)) : copied;
     long limitBytes = store.getMemoryLimitBytes();
     long memoryBytes = limitBytes - (isMember ? limitBytes / MEMBER_RESERVE_DIVISOR : 0);

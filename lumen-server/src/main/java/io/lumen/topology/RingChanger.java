@@ -247,6 +247,7 @@ public final class RingChanger {
             .ring();
     boolean isPreempted =
         replacement != null
+            && includesRunningReplacements(replacement, joint)
             && replacement.getMembers().stream()
                 .filter(it -> joint.findMember(it.diskId()) == null)
                 .anyMatch(
@@ -254,6 +255,13 @@ public final class RingChanger {
                         ageNanos >= RETRY_PREEMPTION_AGE_NANOS
                             || !BackoffPolicy.hasStalled(joint, it.diskId()));
     return isPreempted ? Plan.propose(aborted) : plan;
+  }
+
+  /** Two replacements that cannot run together would otherwise abort each other forever. */
+  private static boolean includesRunningReplacements(Ring next, Ring joint) {
+    return joint.getMembers().stream()
+        .filter(member -> member.transition() == Member.Transition.LOST)
+        .allMatch(next.getMembers()::contains);
   }
 
   /** Returns what blocks this node's join, as far as a node outside the ring can tell. */

@@ -369,6 +369,47 @@ class StalledChangeTest extends RingChangeFixture {
     assertWithinSeconds(30, cluster::isStable);
   }
 
+  /** Each joiner already holds most of its records, which fill two thirds of its memory. */
+  @Test
+  void secondReplacementJoinsARunningOneWhoseRecordsFillHalfOfItsMemory() {
+    startCluster(6);
+    addMeters(400);
+    List<SimulatedNode> joiners = List.of(getNode(2), getNode(5));
+    var snapshots = joiners.stream().map(node -> node.getDisk().takeSnapshot()).toList();
+    addMeters(20);
+    for (SimulatedNode node : joiners) {
+      long limitBytes = node.getNode().getStore().getMemoryBytes() * 3 / 2;
+      var snapshot = snapshots.get(joiners.indexOf(node));
+      // A hold would also stall the copy checks on the same connections.
+      new FrameHolds(cluster).drop(node, FrameType.FETCH_RECORDS);
+      cluster.getDurability().loseDisk(node, disk -> disk.restoreAsCopy(snapshot));
+      node.restartWithMemoryLimit(limitBytes);
+      waitUntilJoint();
+    }
+
+    assertWithinSeconds(
+        40, () -> joiners.stream().allMatch(it -> getRing().findMember(it.getDiskId()) != null));
+  }
+
+  /** The running joiner fails each new copy check, so the two cannot begin together. */
+  @Test
+  void replacementIsNotAbortedForAnotherThatExcludesIt() {
+    startCluster(6);
+    addMeters(50);
+    List<FrameRule> rules = stallCopies(getNode(2));
+    eraseAndRestart(getNode(2));
+    waitUntilJoint();
+    var holds = new FrameHolds(cluster);
+    rules.addAll(holds.drop(getNode(2), FrameType.CHECK_COPY));
+    eraseAndRestart(getNode(5));
+
+    runForSeconds(50);
+
+    assertThat(getRing().getEpoch()).isEqualTo(2);
+    holds.release(rules);
+    assertWithinSeconds(30, cluster::isStable);
+  }
+
   @Test
   void operatorAbortsChange() {
     startCluster(3);
