@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The unanswered bytes of one traffic class on one connection, and the node's limit on them. */
 public final class SendWindow {
@@ -27,6 +28,18 @@ public final class SendWindow {
    */
   private static final long GRANT_NANOS = MILLISECONDS.toNanos(250);
 
+  /** A queue that waits renews its claim at each tick of its router. */
+  private static final long CLAIM_LIFETIME_NANOS = MILLISECONDS.toNanos(100);
+
+  /** The part of the unanswered bytes that belongs to one of the queues that share a window. */
+  public static final class Share {
+    private long pendingBytes;
+
+    public void addPendingBytes(int delta) {
+      pendingBytes += delta;
+    }
+  }
+
   private final LongSupplier roundTripNanos;
   private final IntSupplier initialCreditBytes;
   private int creditBytes;
@@ -37,6 +50,11 @@ public final class SendWindow {
   private long lagNanos;
   private boolean hasLagged;
   private boolean hasUnreportedWait;
+
+  /** The smallest share that has recently waited for credit. */
+  private @Nullable Share claimant;
+
+  private long claimNanos;
 
   /** No request of this class below this ID is pending; see {@link PendingRequests}. */
   long oldestId;
@@ -92,6 +110,25 @@ public final class SendWindow {
 
   public boolean wasAwaitedSince(long sinceNanos) {
     return wasAwaited && waitNanos - sinceNanos >= 0;
+  }
+
+  public boolean isMostlyHeldByOthers(Share share) {
+    return pendingBytes > 2 * share.pendingBytes;
+  }
+
+  /** Reserves the next credit for {@code share}, unless a smaller one waits too. */
+  public void claimCredit(Share share, long nowNanos) {
+    if (!mustYield(share, nowNanos)) {
+      claimant = share;
+      claimNanos = nowNanos;
+    }
+  }
+
+  /** Returns whether a share with fewer unanswered bytes than {@code share} waits for credit. */
+  public boolean mustYield(Share share, long nowNanos) {
+    return claimant != null
+        && nowNanos - claimNanos < CLAIM_LIFETIME_NANOS
+        && claimant.pendingBytes < share.pendingBytes;
   }
 
   public long getPendingBytes() {

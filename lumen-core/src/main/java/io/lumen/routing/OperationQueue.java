@@ -11,8 +11,11 @@ import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.RequestMetrics;
 import io.lumen.quorum.Round;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The operations of one kind for one replica set, from their submission to their answer. It decides
@@ -49,6 +52,11 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private final ArrayDeque<Operation> startedOperations = new ArrayDeque<>();
   private final DecayingSum answeredBytes;
   private final ResendBudget.Account budget;
+
+  /** What this queue has forwarded to each old home, which is its only kind of coordinator. */
+  private final List<SendWindow.Share> shares =
+      Stream.generate(SendWindow.Share::new).limit(Ring.RACK_COUNT).toList();
+
   private Route lastRoute = Route.None.INSTANCE;
   private long lastProcessNanos;
   private long lastSendNanos;
@@ -199,6 +207,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
         failOrReroute(unsent.removeFirst(Integer.MAX_VALUE), route, nowNanos);
         continue;
       }
+      if (kind == OperationKind.WRITE && route instanceof Route.Forwarded && hasStandingQueue()) {
+        route = claimCoordinator(policy, route, waitingBytes);
+      }
       int availableBytes = requestCredit(first, route, waitingBytes, nowNanos);
       if (availableBytes == 0) {
         if (kind == OperationKind.WRITE && !state.isLocal() && hasStandingQueue()) {
@@ -214,6 +225,30 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       send(batch, route, nowNanos);
       // Further frames share this one's packet, so they need less credit.
       waitingBytes = Math.min(unsent.getByteCount(), UnsentBatches.CUT_TOLERANCE_BYTES);
+    }
+  }
+
+  /**
+   * Claims credit at {@code preferred}, and at each coordinator where other queues hold more than
+   * this one. Returns the first of them that has credit, or else {@code preferred}. The writes of a
+   * slow replica set can hold all the credit of a healthy node, and make that node look late.
+   */
+  private Route claimCoordinator(RoutePolicy policy, Route preferred, long waitingBytes) {
+    for (Route.Forwarded route : policy.listCoordinators()) {
+      SendWindow.Share share = shares.get(route.homeIndex());
+      if (route.equals(preferred) || getWindow(route).isMostlyHeldByOthers(share)) {
+        getWindow(route).claimCredit(share, policy.nowNanos());
+        if (getAvailableBytes(route, waitingBytes, policy.nowNanos()) > 0) {
+          return route;
+        }
+      }
+    }
+    return preferred;
+  }
+
+  private void addSharedBytes(Route route, int delta) {
+    if (route instanceof Route.Forwarded forwarded) {
+      shares.get(forwarded.homeIndex()).addPendingBytes(delta);
     }
   }
 
@@ -340,6 +375,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     }
     int homeMask = route.isDirect() ? selectHomes(operation, nowNanos) : route.getHomeMask();
     operation.send(route, homeMask, nowNanos);
+    addSharedBytes(route, Objects.requireNonNull(operation.getLastAttempt()).byteCount);
     homes.reportMissedCopies(homeMask, HomeGroup.REPORT_INTERVAL_NANOS, nowNanos);
   }
 
@@ -379,7 +415,10 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private int getAvailableBytes(Route route, long waitingBytes, long nowNanos) {
     if (route instanceof Route.Forwarded forwarded) {
       long requiredBytes = Math.min(waitingBytes, getPipelinedFrameBytes(route, nowNanos));
-      return getWindow(forwarded).getAvailableBytes(requiredBytes, nowNanos);
+      SendWindow window = getWindow(forwarded);
+      return window.mustYield(shares.get(forwarded.homeIndex()), nowNanos)
+          ? 0
+          : window.getAvailableBytes(requiredBytes, nowNanos);
     } else if (route.isNone()) {
       return 0;
     }
@@ -489,6 +528,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
 
   @Override
   public void onAttemptEnded(Operation operation, Operation.Attempt attempt, Round.Result result) {
+    addSharedBytes(attempt.route, -attempt.byteCount);
     if (result == Round.Result.COMPLETE) {
       recordSuccess(attempt, environment.scheduler().getNanos());
     }

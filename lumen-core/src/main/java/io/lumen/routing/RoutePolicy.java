@@ -7,6 +7,8 @@ import io.lumen.protocol.TrafficClass;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.PeerState;
 import io.lumen.ring.ReplicaSet;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Chooses the route of one operation, as a pure function of these components and the {@link
@@ -57,6 +59,17 @@ record RoutePolicy(
         yield mustForward ? selectCoordinator(getUntriedMask()) : selectDirectRoute();
       }
     };
+  }
+
+  /** Returns the routes to the homes that could coordinate, the best first. */
+  List<Route.Forwarded> listCoordinators() {
+    List<Route.Forwarded> routes = new ArrayList<>();
+    for (int mask = getUntriedMask(); mask != 0; ) {
+      int index = selectBestHome(mask, kind.getTrafficClass(false));
+      routes.add(new Route.Forwarded(index));
+      mask &= ~(1 << index);
+    }
+    return routes;
   }
 
   /**
