@@ -2,6 +2,7 @@ package io.lumen.network;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -27,13 +28,22 @@ public final class WorkerThreads {
   public static final WorkerThreads NONE = new WorkerThreads(0);
 
   private final int workerCount;
-  private final ThreadPoolExecutor executor;
+  private final Executor executor;
   private final LongAdder busyNanos = new LongAdder();
   private @Nullable Job deferredJob;
 
   public WorkerThreads(int workerCount) {
+    this(workerCount, createPool(workerCount));
+  }
+
+  /** {@code executor} may discard a task, or run it on the calling thread, as a simulation does. */
+  public WorkerThreads(int workerCount, Executor executor) {
     this.workerCount = workerCount;
-    executor =
+    this.executor = executor;
+  }
+
+  private static Executor createPool(int workerCount) {
+    var executor =
         new ThreadPoolExecutor(
             Math.max(1, workerCount),
             Math.max(1, workerCount),
@@ -43,6 +53,7 @@ public final class WorkerThreads {
             new DefaultThreadFactory("lumen-worker", true),
             new ThreadPoolExecutor.DiscardPolicy());
     executor.allowCoreThreadTimeOut(true);
+    return executor;
   }
 
   public int getWorkerCount() {

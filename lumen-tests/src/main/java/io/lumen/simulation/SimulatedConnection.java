@@ -331,14 +331,16 @@ final class SimulatedConnection implements Connection {
     }
     process.getReceivedFrames().recordMessage(bytes.capacity());
     network.recordTrace(bytes);
+    ByteBuffer received = network.moveToReceiveBuffer(bytes);
     try {
-      Frame.readSize(bytes, 0, Frame.MAX_BODY_BYTES);
-      requireNonNull(handler).onFrame(Frame.decode(bytes, 0));
+      Frame.readSize(received, 0, Frame.MAX_BODY_BYTES);
+      requireNonNull(handler).onFrame(Frame.decode(received, 0));
     } catch (ProtocolException exception) {
       closeWithReason(exception.toString());
     }
     // A real receive buffer is reused, so a handler that retains the body must read garbage.
     Arrays.fill(bytes.array(), (byte) 0xDB);
+    received.put(0, bytes.array());
   }
 
   private void closeWithReason(String reason) {

@@ -37,6 +37,7 @@ public final class SimulatedNetwork {
   private BiPredicate<Address, Address> datagramFilter = (_, _) -> false;
   private boolean isPartitionTcpOnly;
   private int socketBufferBytes = 256 << 10;
+  private @Nullable ByteBuffer receiveBuffer;
 
   public SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
@@ -171,6 +172,25 @@ public final class SimulatedNetwork {
 
   SimulatedHost getHost(Address address) {
     return hosts.computeIfAbsent(address, key -> new SimulatedHost(key, hosts.size()));
+  }
+
+  /** Delivers frames off the heap, as Netty does. The table's fast path takes only those. */
+  public void useDirectReceiveBuffer() {
+    receiveBuffer = ByteBuffer.allocateDirect(0);
+  }
+
+  /** Returns {@code bytes}, or a copy that is valid until the next call. */
+  ByteBuffer moveToReceiveBuffer(ByteBuffer bytes) {
+    if (receiveBuffer == null) {
+      return bytes;
+    }
+    if (receiveBuffer.capacity() < bytes.capacity()) {
+      receiveBuffer = ByteBuffer.allocateDirect(2 * bytes.capacity());
+    }
+    return receiveBuffer
+        .slice(0, bytes.capacity())
+        .order(bytes.order())
+        .put(0, bytes, 0, bytes.capacity());
   }
 
   int getSocketBufferBytes() {

@@ -13,6 +13,7 @@ import io.lumen.protocol.Records;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.RecordLifeCycle;
 import io.lumen.storage.RecordStore;
@@ -20,11 +21,14 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /**
  * Checks that a record fails only for a cause at its own homes, whatever else is in its request.
@@ -33,8 +37,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * were healthy from {@link #RECOVERY_NANOS} before the request until its answer, and its replica
  * set did not change. For a write, a home counts only if it has room, or if the record does not
  * grow. If a client reaches no node that it knows, a home counts only if it already was one when
- * the client last did. A read that meets two values of one version needs all three homes, and so
- * does a write in a joint epoch, which such a read may decide.
+ * the client last did. A read that meets two values of the highest version needs the third home
+ * unless that is DOWN, and so does a write in a joint epoch, which such a read may decide.
  */
 public final class AvailabilityChecker implements NodeListener {
   /** How long a fault may still fail new requests after it has ended. */
@@ -42,6 +46,9 @@ public final class AvailabilityChecker implements NodeListener {
 
   /** A table with less free memory than this may refuse a record that grows. */
   private static final long MIN_FREE_BYTES = 1 << 20;
+
+  private static final Set<Member.Transition> ABSENT_TRANSITIONS =
+      EnumSet.of(Member.Transition.LOST, Member.Transition.EVICTING);
 
   private final SimulatedCluster cluster;
   private final NodeHealth health;
@@ -195,7 +202,7 @@ public final class AvailabilityChecker implements NodeListener {
       }
       boolean needsThirdHome =
           (!isWrite || set.isMoving())
-              && (homeMask & ReplicaSet.OLD_HOME_MASK) != ReplicaSet.OLD_HOME_MASK
+              && hasAwaitedHome(set, homeMask, quorum)
               && hasTwoValues(quorum, index);
       if (set.isQuorum(homeMask) && !needsThirdHome) {
         Invariant.AVAILABILITY.check(
@@ -212,7 +219,22 @@ public final class AvailabilityChecker implements NodeListener {
       }
     }
 
-    /** Returns whether two of the homes hold one version of the key with different values. */
+    /**
+     * Returns whether an old home outside {@code homeMask} may still have a vote: it is not being
+     * evicted or replaced, and has not been DOWN for each of {@code coordinators}.
+     */
+    private boolean hasAwaitedHome(ReplicaSet set, int homeMask, List<SimulatedNode> coordinators) {
+      return IntStream.range(0, Ring.RACK_COUNT)
+          .filter(homeIndex -> (homeMask & 1 << homeIndex) == 0)
+          .mapToObj(set.homes()::get)
+          .filter(home -> !ABSENT_TRANSITIONS.contains(home.transition()))
+          .anyMatch(
+              home ->
+                  !coordinators.stream()
+                      .allMatch(it -> health.isDownSince(it, home.diskId(), sinceNanos)));
+    }
+
+    /** Returns whether two of the homes hold the key's highest version with different values. */
     private boolean hasTwoValues(List<SimulatedNode> homes, int index) {
       Meter meter = cluster.getMeters().find(records.getKey(index));
       List<Version> versions =
@@ -222,7 +244,11 @@ public final class AvailabilityChecker implements NodeListener {
               .filter(Objects::nonNull)
               .distinct()
               .toList();
-      return versions.stream().map(it -> it.keyVersion).distinct().count() < versions.size();
+      KeyVersion highest =
+          versions.stream()
+              .map(it -> it.keyVersion)
+              .reduce(KeyVersion.NEVER_WRITTEN, Meter::chooseHigher);
+      return versions.stream().filter(it -> it.keyVersion.equals(highest)).count() > 1;
     }
 
     /** A new home votes while it is still copying. */

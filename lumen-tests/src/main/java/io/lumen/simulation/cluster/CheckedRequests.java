@@ -188,8 +188,9 @@ public final class CheckedRequests {
     WriteAttempt(Gateway gateway, Version.Row row) {
       this.row = row;
       version = row.version();
-      version.minTime =
-          Math.min(version.minTime, row.resolveTime(cluster.getSimulation().getUnixMillis()));
+      long minTime = row.resolveTime(cluster.getEarliestUnixMillis());
+      version.minTime = Math.min(version.minTime, minTime);
+      version.mayHaveEarlierTime |= minTime < version.foreignReceiveTime;
       router = gateway.router();
       version.recordAttempt(router, attemptIndex);
       cluster.getSavedValues().recordAttempt(version);
@@ -231,7 +232,7 @@ public final class CheckedRequests {
       if (outcome != Outcome.CONFLICT) {
         cluster.getDurability().check(Invariant.P1, version.meter, written, "at " + outcome);
         version.meter.recordAcknowledgement(written, cluster.getSimulation().getNanos());
-        long maxTime = row.resolveTime(cluster.getSimulation().getUnixMillis());
+        long maxTime = row.resolveTime(cluster.getLatestUnixMillis());
         version.meter.timedWrites.add(
             new Meter.TimedWrite(written, maxTime, cluster.getSimulation().getNanos()));
       }

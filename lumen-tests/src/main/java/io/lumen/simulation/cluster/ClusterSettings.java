@@ -11,9 +11,14 @@ import java.time.Duration;
  * @param isTraced whether faults, requests and frames are printed
  * @param storage the sizes of each node's store, until {@link SimulatedNode#setStorageConfig}
  * @param minRelaySetCount see {@link RouterConfig}; for the clients too
+ * @param maxClockSkew by how much a fault may set a node's wall clock ahead or back
  */
 public record ClusterSettings(
-    Duration evictionDelay, boolean isTraced, StorageConfig storage, int minRelaySetCount) {
+    Duration evictionDelay,
+    boolean isTraced,
+    StorageConfig storage,
+    int minRelaySetCount,
+    Duration maxClockSkew) {
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(NodeConfig.DEFAULT_EVICTION_DELAY, false);
 
@@ -32,12 +37,39 @@ public record ClusterSettings(
               false),
           RouterConfig.DEFAULT.minRelaySetCount());
 
+  /** Gives every node the right time. */
+  public ClusterSettings(
+      Duration evictionDelay, boolean isTraced, StorageConfig storage, int minRelaySetCount) {
+    this(evictionDelay, isTraced, storage, minRelaySetCount, Duration.ZERO);
+  }
+
   /** Gives each node a tiny store. */
   public ClusterSettings(Duration evictionDelay, boolean isTraced) {
     this(evictionDelay, isTraced, StorageConfig.TINY, RouterConfig.DEFAULT.minRelaySetCount());
   }
 
   public ClusterSettings withMinRelaySetCount(int setCount) {
-    return new ClusterSettings(evictionDelay, isTraced, storage, setCount);
+    return new ClusterSettings(evictionDelay, isTraced, storage, setCount, maxClockSkew);
+  }
+
+  ClusterSettings withMaxClockSkew(Duration skew) {
+    return new ClusterSettings(evictionDelay, isTraced, storage, minRelaySetCount, skew);
+  }
+
+  /** The owner of such a cluster must call {@link SimulatedCluster#releaseMemory}. */
+  ClusterSettings withOffHeapStorage() {
+    return new ClusterSettings(
+        evictionDelay, isTraced, moveOffHeap(storage), minRelaySetCount, maxClockSkew);
+  }
+
+  static StorageConfig moveOffHeap(StorageConfig config) {
+    return new StorageConfig(
+        config.memoryLimitBytes(),
+        config.pageBytes(),
+        true,
+        config.commitBufferBytes(),
+        config.minSegmentBytes(),
+        config.maxSegmentBytes(),
+        config.isMovedDirectory());
   }
 }

@@ -105,7 +105,7 @@ final class CutoffChecker implements NodeListener {
     switch (cutoff.storedState()) {
       case CLOSING -> {
         Invariant.C1.check(
-            cluster.getSimulation().getUnixMillis() / 1000 > cutoff.time(),
+            cluster.getLatestUnixMillis() / 1000 > cutoff.time(),
             "the closing began before its time: %s",
             cutoff);
         history.closingStartNanos =

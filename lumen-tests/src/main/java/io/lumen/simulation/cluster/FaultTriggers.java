@@ -50,6 +50,10 @@ final class FaultTriggers implements NodeListener {
           } else {
             injector.accept(schedule.choose(cluster.getActiveNodes()));
           }
+          // In addition, because many seeds send no such frame.
+          if (random.nextInt(4) == 0) {
+            armedTypes.add(schedule.choose(NetworkFaults.QUERY_TYPES));
+          }
           scheduleFault();
         });
   }
@@ -59,6 +63,7 @@ final class FaultTriggers implements NodeListener {
     FrameType type = FrameHolds.getTargetType(request);
     if (schedule.isRunning() && armedTypes.contains(type) && random.nextInt(3) == 0) {
       armedTypes.remove(type);
+      cluster.incrementCounter("faults at " + type);
       SimulatedNode target =
           random.nextBoolean()
               ? node

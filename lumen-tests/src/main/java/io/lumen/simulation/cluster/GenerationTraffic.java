@@ -128,17 +128,10 @@ final class GenerationTraffic {
     }
     StoreContent content =
         cluster.getMeters().inspect(nodes.get(random.nextInt(nodes.size())).getNode().getStore());
-    List<Version.Row> rows = new ArrayList<>();
-    for (Meter meter : cluster.getMeters().getAll()) {
-      Version version = content.versions().get(meter);
-      if (version != null) {
-        rows.add(new Version.Row(version, content.receiveTimes().getOrDefault(meter, 0L)));
-      }
-    }
     if (exports.size() == MAX_EXPORTS) {
       exports.remove(random.nextInt(MAX_EXPORTS));
     }
-    exports.add(rows);
+    exports.add(content.listRows(cluster.getMeters().getAll()));
   }
 
   /** Writes random rows of all exports, so that a key can occur several times, in any order. */

@@ -111,7 +111,9 @@ public final class Meter {
         checkNoLaterConflict(version);
         long receiveTime = Records.getReceiveTime(buffer, offset);
         Invariant.LIFE_CYCLE.check(
-            version.foreignReceiveTime == 0 || version.foreignReceiveTime == receiveTime,
+            version.foreignReceiveTime == 0
+                || version.foreignReceiveTime == receiveTime
+                || (version.mayHaveEarlierTime && receiveTime < version.foreignReceiveTime),
             "%s has receiveTime=%d, but was imported with %d",
             version,
             receiveTime,

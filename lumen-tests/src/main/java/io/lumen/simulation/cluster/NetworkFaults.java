@@ -33,6 +33,16 @@ final class NetworkFaults implements FaultGroup {
           FrameType.LIST_SILENT,
           FrameType.FETCH_RECORDS);
 
+  /** The frames of the watermarks, the change feed, the counts and the cut-offs. */
+  static final List<FrameType> QUERY_TYPES =
+      List.of(
+          FrameType.GET_WATERMARK,
+          FrameType.QUERY,
+          FrameType.LIST_CHANGES,
+          FrameType.SUMMARIZE_SILENT,
+          FrameType.GET_CUTOFF_REPORT,
+          FrameType.READ_CUTOFF);
+
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
   private final RandomGenerator random;
@@ -95,10 +105,11 @@ final class NetworkFaults implements FaultGroup {
   private void holdFrames(SimulatedNode node) {
     FrameType type =
         schedule.choose(
-            switch (random.nextInt(3)) {
-              case 0 -> RING_CHANGE_TYPES;
-              case 1 -> DATA_TYPES;
-              default -> List.of(FrameType.REPLICATE, FrameType.ACKNOWLEDGE, FrameType.REPLY);
+            switch (random.nextInt(7)) {
+              case 0, 1 -> RING_CHANGE_TYPES;
+              case 2, 3 -> DATA_TYPES;
+              case 4, 5 -> List.of(FrameType.REPLICATE, FrameType.ACKNOWLEDGE, FrameType.REPLY);
+              default -> QUERY_TYPES;
             });
     List<Address> own = List.of(node.getAddress());
     List<Address> peers =

@@ -9,4 +9,7 @@ interface NodeListener {
 
   /** Called before the node handles a request. {@code senderDiskId} is 0 for a client. */
   default void onRequest(SimulatedNode node, long senderDiskId, Frame request) {}
+
+  /** Called after the node has ended its own process, which an operator may answer. */
+  default void onExit(SimulatedNode node, String reason) {}
 }

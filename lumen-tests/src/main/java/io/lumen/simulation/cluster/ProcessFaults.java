@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.network.Address;
@@ -37,6 +38,16 @@ final class ProcessFaults implements FaultGroup {
     mix.register(Fault.CLUSTER_POWER_CUT, _ -> cutPower(cluster.getActiveNodes()));
     mix.register(Fault.LONG_OUTAGE, this::startLongOutage);
     mix.registerConditional(Fault.ADDRESS_CHANGE, this::changeAddress);
+    mix.register(Fault.CLOCK_SKEW, this::skewClock);
+  }
+
+  /** Steps the node's wall clock ahead or back. Half of the steps last until the faults stop. */
+  private void skewClock(SimulatedNode node) {
+    long maxSkewMillis = cluster.getSettings().maxClockSkew().toMillis();
+    node.setClockOffsetMillis(random.nextLong(-maxSkewMillis, maxSkewMillis + 1));
+    schedule.scheduleEnd(
+        random.nextBoolean() ? schedule.drawDurationNanos() : MINUTES.toNanos(1),
+        () -> node.setClockOffsetMillis(0));
   }
 
   private void pauseEventLoop(SimulatedNode node) {

@@ -124,6 +124,19 @@ final class RollingUpgrade implements NodeListener {
     cluster.waitUntilStable();
   }
 
+  /** Follows the message of a node with suspect records: it exports, imports and discards them. */
+  @Override
+  public void onExit(SimulatedNode node, String reason) {
+    if (!reason.contains("has suspect records")) {
+      return;
+    }
+    cluster.incrementCounter("exits with suspect records");
+    List<Version.Row> rows =
+        cluster.getDurability().recover(node).listRows(cluster.getMeters().getAll());
+    cluster.getRequests().writeRows(cluster.getClients().getFirst(), rows);
+    node.allowDiscardOfSuspectRecords();
+  }
+
   /** A home of release 0.3.0 would close the connection for a record of the new format. */
   @Override
   public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +55,17 @@ public final class SeedRun {
   /** Every seed with a remainder below 4 also runs a {@link CutoffTraffic}. */
   private static final int CUTOFF_SEED_INTERVAL = 7;
 
+  /** Every seed that is a multiple of this has wrong clocks. None of them lists silent keys. */
+  private static final int CLOCK_SKEW_SEED_INTERVAL = 4;
+
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(6);
+
+  /** Less than the time by which a cut-off is created in advance. */
+  private static final Duration CUTOFF_CLOCK_SKEW = Duration.ofSeconds(5);
+
+  /** One seed in this many has the native table, and replays its logs in shards. */
+  private static final int SEEDS_PER_OFF_HEAP_SEED = 3;
+
   /** One seed in this many ends with a {@link LoadPhase}. */
   private static final int SEEDS_PER_LOAD_PHASE = 4;
 
@@ -67,13 +77,19 @@ public final class SeedRun {
   private final RandomGenerator random;
   private final Workload workload;
   private final Optional<RollingUpgrade> upgrade;
-  private final Map<String, Long> counters = new TreeMap<>();
+  private final Map<String, Long> counters;
 
   private SeedRun(long seed, boolean isTraced) {
     random = new SplittableRandom(~seed);
     var settings = new ClusterSettings(Duration.ofSeconds(random.nextInt(1, 10)), isTraced);
     if (random.nextBoolean()) {
       settings = settings.withMinRelaySetCount(2);
+    }
+    if (random.nextInt(SEEDS_PER_OFF_HEAP_SEED) == 0) {
+      settings = settings.withOffHeapStorage();
+    }
+    if (seed % CLOCK_SKEW_SEED_INTERVAL == 0) {
+      settings = settings.withMaxClockSkew(hasCutoffs(seed) ? CUTOFF_CLOCK_SKEW : MAX_CLOCK_SKEW);
     }
     int nodeCount = NODE_COUNTS[random.nextInt(NODE_COUNTS.length)];
     boolean isUpgraded =
@@ -91,6 +107,7 @@ public final class SeedRun {
             isUpgraded
                 ? RollingUpgrade.OLD_FEATURE_LEVEL
                 : Versions.CURRENT.supportedFeatureLevel());
+    counters = cluster.getCounters();
     cluster.addClient();
     cluster.addClient();
     cluster.getNetwork().setSocketBufferBytes(random.nextBoolean() ? 256 << 10 : 16 << 10);
@@ -106,6 +123,10 @@ public final class SeedRun {
     upgrade = isUpgraded ? Optional.of(new RollingUpgrade(cluster, workload)) : Optional.empty();
   }
 
+  private static boolean hasCutoffs(long seed) {
+    return seed % CUTOFF_SEED_INTERVAL < 4;
+  }
+
   /** Runs a seed. The same arguments always give the same execution. */
   public static Result run(long seed, boolean isTraced) {
     SeedRun run = null;
@@ -115,6 +136,9 @@ public final class SeedRun {
       run.execute();
     } catch (RuntimeException | AssertionError e) {
       failure = e;
+    }
+    if (run != null) {
+      run.cluster.releaseMemory();
     }
     return run == null
         ? new Result(seed, failure, 0, Map.of())
@@ -128,7 +152,7 @@ public final class SeedRun {
     var generations = new GenerationTraffic(cluster, workload, counters);
     generations.start();
     Optional<CutoffTraffic> cutoffs =
-        simulation.getSeed() % CUTOFF_SEED_INTERVAL < 4
+        hasCutoffs(simulation.getSeed())
             ? Optional.of(new CutoffTraffic(cluster, workload, counters))
             : Optional.empty();
     cutoffs.ifPresent(CutoffTraffic::start);
@@ -152,7 +176,11 @@ public final class SeedRun {
             ? Optional.of(new FeedTraffic(cluster, workload, counters))
             : Optional.empty();
     feed.ifPresent(FeedTraffic::start);
-    LastingFaults lastingFaults = injectFaults(EnumSet.allOf(Fault.class), random.nextInt(10, 40));
+    Set<Fault> faults = EnumSet.allOf(Fault.class);
+    if (cluster.getSettings().maxClockSkew().isZero()) {
+      faults.remove(Fault.CLOCK_SKEW);
+    }
+    LastingFaults lastingFaults = injectFaults(faults, random.nextInt(10, 40));
     simulation.runFor(random.nextLong(SECONDS.toNanos(1)));
     upgrade.ifPresent(RollingUpgrade::waitForUpgrades);
     workload.drain();

@@ -19,11 +19,13 @@ import io.lumen.simulation.SimulatedNetwork;
 import io.lumen.simulation.SimulatedProcess;
 import io.lumen.simulation.SimulatedThread;
 import io.lumen.simulation.Simulation;
+import io.lumen.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -58,6 +60,8 @@ public final class SimulatedCluster {
   private final SavedValueChecker savedValues = new SavedValueChecker(this);
   private final CheckedRequests requests;
   private final Operator operator;
+  private final Map<String, Long> counters = new TreeMap<>();
+  private final List<RecordStore> offHeapStores = new ArrayList<>();
   private int addressCount;
 
   /** Starts {@code nodeCount} nodes, initializes their ring, and returns once all vote. */
@@ -76,6 +80,9 @@ public final class SimulatedCluster {
     this.settings = settings;
     simulation = new Simulation(seed);
     network = new SimulatedNetwork(simulation);
+    if (settings.storage().isOffHeap()) {
+      network.useDirectReceiveBuffer();
+    }
     var evictions = new EvictionChecker(this);
     rings = new RingHistory(this, evictions);
     durability = new DurabilityChecker(this);
@@ -219,6 +226,16 @@ public final class SimulatedCluster {
     return orphans.size();
   }
 
+  /** Unmaps the off-heap tables of all runs, after which the cluster must not be used. */
+  void releaseMemory() {
+    offHeapStores.forEach(RecordStore::close);
+  }
+
+  /** A killed node keeps its table until {@link #releaseMemory}, because checks may read it. */
+  void addOffHeapStore(RecordStore store) {
+    offHeapStores.add(store);
+  }
+
   /** Returns an address that was never used. */
   public Address createAddress(String host) {
     return new Address(host, PEER_PORT + addressCount++);
@@ -328,8 +345,27 @@ public final class SimulatedCluster {
     return clients;
   }
 
+  /** Returns how often each path was exercised, by a name that the seeds' totals show. */
+  Map<String, Long> getCounters() {
+    return counters;
+  }
+
+  void incrementCounter(String name) {
+    counters.merge(name, 1L, Long::sum);
+  }
+
   List<NodeListener> getListeners() {
     return listeners;
+  }
+
+  /** Returns a time that no node's clock is behind. */
+  long getEarliestUnixMillis() {
+    return simulation.getUnixMillis() - settings.maxClockSkew().toMillis();
+  }
+
+  /** Returns a time that no node's clock is ahead of. */
+  long getLatestUnixMillis() {
+    return simulation.getUnixMillis() + settings.maxClockSkew().toMillis();
   }
 
   public ClusterSettings getSettings() {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.network.Address;
 import io.lumen.network.Connection;
 import io.lumen.network.ConnectionHandler;
+import io.lumen.network.WorkerThreads;
 import io.lumen.node.Node;
 import io.lumen.node.NodeConfig;
 import io.lumen.node.NodeEnvironment;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One named node: its disk, and the production {@link Node} of its present run, if any. */
@@ -37,6 +39,7 @@ public final class SimulatedNode {
   private static final long MEMORY_BYTES = 4L << 30;
   private static final long HEAP_BYTES = 1L << 30;
   private static final int DESCRIPTOR_LIMIT = 65_536;
+  private static final int MAX_WORKER_COUNT = 4;
 
   private static final long SUPERVISOR_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long CPU_SAMPLE_NANOS = SECONDS.toNanos(1) / 2;
@@ -73,6 +76,7 @@ public final class SimulatedNode {
   private boolean discardsSuspectRecords;
   private String stopReason = "";
   private long runSeed;
+  private long clockOffsetMillis;
   private long connectionAttemptCount;
 
   SimulatedNode(SimulatedCluster cluster, String name, String rack, Address address) {
@@ -104,21 +108,28 @@ public final class SimulatedNode {
     SimulatedEndpoint udp = process.createEndpoint(heartbeatLoop);
     runSeed = isLastRun ? runSeed : cluster.getSimulation().createRandom().nextLong();
     var random = new SplittableRandom(runSeed);
+    process.setClockOffsetMillis(clockOffsetMillis);
+    boolean isOffHeap = cluster.getSettings().storage().isOffHeap();
     RecordStore store;
     try {
       store =
           RecordStore.open(
               disk.open(eventLoop, process.createThread("disk")),
-              storageConfig,
+              isOffHeap ? ClusterSettings.moveOffHeap(storageConfig) : storageConfig,
               name,
               rack,
               random.split(),
-              eventLoop);
+              eventLoop,
+              isOffHeap ? createWorkers(random.split()) : WorkerThreads.NONE);
     } catch (StorageException e) {
       // A process exits on a full or failing disk. If it never starts, LIVENESS fails.
       cluster.trace("%s cannot start: %s", name, e.getMessage());
       process.kill();
       return;
+    }
+    if (isOffHeap) {
+      cluster.addOffHeapStore(store);
+      cluster.getCounters().merge("records replayed in shards", store.getRecordCount(), Long::sum);
     }
     ClusterSettings settings = cluster.getSettings();
     var config =
@@ -171,6 +182,23 @@ public final class SimulatedNode {
     udp.receiveDatagrams(started.node.getMembership()::onDatagram);
     eventLoop.setCpuShare(cpuShare);
     sampleCpuLoad(started, heartbeatLoop);
+  }
+
+  /** Each worker runs at the fork, or else leaves its tasks to the join. */
+  private static WorkerThreads createWorkers(RandomGenerator random) {
+    return new WorkerThreads(
+        random.nextInt(1, MAX_WORKER_COUNT + 1),
+        task -> {
+          if (random.nextBoolean()) {
+            task.run();
+          }
+        });
+  }
+
+  /** Makes the wall clock wrong by {@code offsetMillis}, in later runs too. */
+  void setClockOffsetMillis(long offsetMillis) {
+    clockOffsetMillis = offsetMillis;
+    getProcess().setClockOffsetMillis(offsetMillis);
   }
 
   private void sampleCpuLoad(Run run, SimulatedThread samplingThread) {
@@ -227,6 +255,7 @@ public final class SimulatedNode {
     isRetired |= wasRemoved;
     kill();
     cluster.getSimulation().schedule(SUPERVISOR_DELAY_NANOS, this::start);
+    cluster.getListeners().forEach(it -> it.onExit(this, reason));
   }
 
   /** Returns whether the feature level has risen while this node was no member. */
@@ -253,9 +282,14 @@ public final class SimulatedNode {
 
   /** Starts a node that has exited with suspect records, as {@code --discard-suspect} does. */
   void startDiscardingSuspectRecords() {
+    allowDiscardOfSuspectRecords();
+    start();
+  }
+
+  /** The same, but from the next start on. */
+  void allowDiscardOfSuspectRecords() {
     discardsSuspectRecords = true;
     isRetired = false;
-    start();
   }
 
   /** Returns the message of the latest exit that the node itself has decided on. */

@@ -15,7 +15,10 @@ public final class Version {
   record Row(Version version, long receiveTime) {
     /** Returns the time that a home stores for it while its clock is {@code unixMillis}. */
     long resolveTime(long unixMillis) {
-      return receiveTime == 0 ? unixMillis / 1000 : receiveTime;
+      if (version.hasWriterTime) {
+        return version.foreignReceiveTime;
+      }
+      return receiveTime == 0 ? unixMillis / 1000 : Math.min(receiveTime, unixMillis / 1000);
     }
 
     void addTo(RecordList records) {
@@ -46,6 +49,9 @@ public final class Version {
 
   /** Whether {@link #foreignReceiveTime} is sent as the writer's time. */
   boolean hasWriterTime;
+
+  /** Whether a home's clock may have been behind {@link #foreignReceiveTime}, and so limited it. */
+  boolean mayHaveEarlierTime;
 
   /** No home can have stored it with an earlier time, in Unix seconds. */
   long minTime = Long.MAX_VALUE;

@@ -28,6 +28,9 @@ public final class Workload {
   private static final int MAX_BATCH_SIZE = 12;
   private static final int MIN_LIVE_METERS = 6;
 
+  /** The fast path of an off-heap table takes only overwrites of the same size. */
+  private static final int FIXED_VALUE_BYTES = 16;
+
   /** A link closes after 30 s without use. */
   private static final long IDLE_NANOS = SECONDS.toNanos(40);
 
@@ -245,6 +248,9 @@ public final class Workload {
   private int chooseValueLength() {
     if (random.nextDouble() < shape.largeValueProbability()) {
       return Math.min(Limits.MAX_VALUE_BYTES, random.nextInt(4096, 80_000));
+    }
+    if (cluster.getSettings().storage().isOffHeap() && random.nextInt(4) != 0) {
+      return FIXED_VALUE_BYTES;
     }
     return random.nextInt(20) == 0 ? 0 : random.nextInt(8, 200);
   }
