@@ -131,8 +131,8 @@ The price, by reading: one slow set that gets over 30 MB/s from a client can blo
 
 ## The comparison with paced forwarding
 
-Relays caused [most errors of many small nodes with one client](router.md#small-nodes-on-one-machine), so `minRelaySetCount` now turns them off. Whether
-they win with hundreds of clients is **open**. One machine could not tell: on 75 small TLS nodes and 7 CPUs, 100 new clients in one JVM overloaded it
+Relays caused [most errors of many small nodes with one client](router.md#small-nodes-on-one-machine), so `minRelaySetCount` now turns them off. One machine
+could not tell whether they win with hundreds of clients: on 75 small TLS nodes and 7 CPUs, 100 new clients in one JVM overloaded it
 with 20,000 writes/s in every variant. From second 15 to 27:
 
 | Variant | Writes/s | Errors |
@@ -145,8 +145,32 @@ At 8,000 writes/s, and from second 30 on, they still failed: 34,933 and 18,124 p
 for most of a phase, so its JVM is the probable limit, as in [this open bug](../bugs/overload/new-clients-collapse.md). 358eb0c was not run in this setup.
 Check that one load machine sustains its 25 clients before the phases with 1,000.
 
-The run that decides needs 300 one-core servers and 40 four-core load machines, for 8 minutes after the start. Copy the unpacked build and the
-credentials to each machine. The nodes keep their column links in all phases, and only the clients change.
+### The run on 300 machines
+
+**Relays win.** Commit 6d7011b8 with `patches/relay-switch.patch`, on 300 one-core servers and 40 four-core load machines, with TLS, real disks (commits of 1.4 ms) and a round trip of 2 ms.
+40 M meters, 2.7 M writes/s. Each row is a phase of new clients on the same nodes, in this order, measured for 20 s after 20 s. Latencies are those of the median load machine.
+The servers' steal time was 3 to 9% in the median and up to 64%. There was no wrong answer and no `DOWN` verdict.
+
+| Route | Clients | Write p50; p99, ms | Read p99 | Errors in the first 20 s; later | Connections opened | Idle share of a server; of a load machine |
+|---|--:|---|--:|---|--:|---|
+| Paced, on new nodes | 200 | 97; 422 | 268 | 77; 0 | 67,630 | 23%; 22% |
+| **Relayed** | 200 | 86; **227** | 151 | 0; 0 | 14,786 | 23%; 31% |
+| A fixed interval of 25 ms | 200 | 90; 254 | 219 | 8; 0 | 63,649 | 27%; 22% |
+| **Relayed** | 200 | 86; **232** | 150 | 0; 0 | 11,261 | 23%; 31% |
+| Paced | 200 | 88; 418 | 232 | 13; 0 | 67,434 | 26%; 20% |
+| Paced | 1,000 | 3,883; 5,014 | 4,686 | 1,876,321; 792,251 | 145,457 | 29%; 2% |
+| **Relayed** | 1,000 | 232; **1,221** | 741 | 23,363; 323 | 49,194 | 25%; 5% |
+| Paced | 40 | 59; 165 | 120 | 0; 0 | 24,216 | 36%; 47% |
+| Sharded | 40 | 14; 29 | 39 | 0; 0 | 680 | 71%; 63% |
+
+- With 1,000 clients the load machines were the limit, so those rows compare the clients' cost more than the nodes'.
+- New paced clients had nothing acknowledged in their first second, or first three with 1,000. They still opened 900 connections a second after 20 s.
+- A node received 10,000 to 12,000 TCP segments a second on both routes with hundreds of clients, and 1,400 with sharded ones. Its process used a quarter of the core, and the network tunnel most of the rest.
+- The prototype (`FleetRoofline.java`: no TLS, reads or hedges; 200 forwarding clients; calls of 3 records) did no better. With a packet every 25 ms, its median client had a p50 of 119 and a p99 of 385 ms;
+  with 10 ms, 323 and 1,166 ms, and only 110 clients reported. It drops a copy when a buffer is full, and acknowledged only 95 and 85% of the writes. So on these machines, packets and not Lumen's code limit forwarding.
+- Intervals of 10 and 100 ms were not run in Lumen.
+
+To repeat it, copy the unpacked build and the credentials to each machine. The nodes keep their column links in all phases, and only the clients change.
 
     patch -p1 <lumen-experiments/patches/relay-switch.patch      # in a copy; then build and unpack its tarball
     export LUMEN=.../bin/lumen LUMEN_CREDENTIALS=.../credentials
@@ -158,7 +182,7 @@ credentials to each machine. The nodes keep their column links in all phases, an
     # With the OUTPUT of every load machine:
     lumen-experiments/scripts/compare_relays report OUTPUT...
 
-The first phase also warms the nodes, so compare the later ones. The prototype is not part of it; it still times records, not calls.
+The first phase also warms the nodes, so compare the later ones.
 
 If relays win, a sender should use them only while its coordinators have many senders, or the first case returns. If they lose, delete `Relays`, `RelayGrid`,
 `PathPolicy.Path.RELAYED`, the two relayed `OperationKind`s, `OperationState.BYPASSING` and `Dispatcher.tryKeepRelay`. `Request.Origin.RELAYED` and
