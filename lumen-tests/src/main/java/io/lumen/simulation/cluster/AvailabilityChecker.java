@@ -177,7 +177,7 @@ public final class AvailabilityChecker implements NodeListener {
       result.failures().forEach((index, failure) -> checkFailure(index, failure.getOutcome()));
     }
 
-    private void checkFailure(int index, Outcome outcome) {
+    void checkFailure(int index, Outcome outcome) {
       if (!isStarted || !health.isHealthySince(gateway, sinceNanos)) {
         return;
       }

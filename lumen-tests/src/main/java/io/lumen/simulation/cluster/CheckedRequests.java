@@ -9,11 +9,11 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.LifeCycleException;
-import io.lumen.routing.Router;
 import io.lumen.routing.RouterConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -64,28 +64,27 @@ public final class CheckedRequests {
 
   private void startWrite(
       Gateway gateway, List<Version.Row> rows, CompletableFuture<List<Outcome>> result) {
-    var records = new RecordList();
-    rows.forEach(row -> row.addTo(records));
-    List<Version> versions = rows.stream().map(Version.Row::version).toList();
-    List<WriteAttempt> attempts = rows.stream().map(row -> new WriteAttempt(gateway, row)).toList();
-    var request = cluster.getAvailability().beginWrite(gateway, records);
-    cluster.trace("%s writes %s", gateway, versions);
+    var write = new Write(gateway, gateway.port(), rows);
     await(
         gateway,
         gateway
-            .router()
-            .write(records, new Outcome[rows.size()], rows.size() == 1)
+            .port()
+            .writeRecords(write.records)
             .handle((outcomes, failure) -> toOptional(outcomes, failure, LifeCycleException.class)),
         answer -> {
-          List<Outcome> outcomes =
-              answer.map(List::of).orElse(Collections.nCopies(rows.size(), Outcome.UNAVAILABLE));
-          cluster.trace("%s wrote %s: %s", gateway, versions, outcomes);
-          for (int index = 0; index < outcomes.size(); index++) {
-            attempts.get(index).finish(outcomes.get(index));
-          }
-          answer.ifPresentOrElse(request::checkOutcomes, request::checkFeatureLevelRefusal);
-          result.complete(outcomes);
+          answer.map(List::of).ifPresentOrElse(write::finish, write::finishWithLevelRefusal);
+          result.complete(write.outcomes);
         });
+  }
+
+  /** Call it when {@code sender}, which keeps the order of its writes, sends {@code rows}. */
+  Write beginWrite(Gateway gateway, Object sender, List<Version.Row> rows) {
+    return new Write(gateway, sender, rows);
+  }
+
+  /** Call it when {@code sender}, whose later writes it must not see, sends a read of the meter. */
+  KeyRead beginRead(Gateway gateway, Object sender, Meter meter) {
+    return new KeyRead(gateway, sender, meter);
   }
 
   /** Returns empty for a failure of {@code expectedType}, and throws for any other. */
@@ -111,7 +110,7 @@ public final class CheckedRequests {
               cluster.trace("%s reads %s", gateway, meters);
               await(
                   gateway,
-                  gateway.router().readEach(keys),
+                  gateway.port().readKeys(keys),
                   reply -> {
                     List<Long> sequences = new ArrayList<>();
                     for (int index = 0; index < attempts.size(); index++) {
@@ -173,8 +172,122 @@ public final class CheckedRequests {
         + getWriteCount(Outcome.TIMEOUT);
   }
 
+  /** One request of writes, from its start to its answer. */
+  final class Write {
+    private final Gateway gateway;
+    private final RecordList records = new RecordList();
+    private final List<Version> versions;
+    private final List<WriteAttempt> attempts;
+    private final AvailabilityChecker.Request request;
+
+    /** Empty until the answer. */
+    private List<Outcome> outcomes = List.of();
+
+    private Write(Gateway gateway, Object sender, List<Version.Row> rows) {
+      this.gateway = gateway;
+      rows.forEach(row -> row.addTo(records));
+      versions = rows.stream().map(Version.Row::version).toList();
+      attempts = rows.stream().map(row -> new WriteAttempt(sender, row)).toList();
+      request = cluster.getAvailability().beginWrite(gateway, records);
+      cluster.trace("%s writes %s", gateway, versions);
+    }
+
+    void finish(List<Outcome> answer) {
+      finishAttempts(answer);
+      request.checkOutcomes(answer.toArray(Outcome[]::new));
+    }
+
+    /** The gateway has rejected the request for the feature level, which counts as UNAVAILABLE. */
+    void finishWithLevelRefusal() {
+      finishAttempts(Collections.nCopies(attempts.size(), Outcome.UNAVAILABLE));
+      request.checkFeatureLevelRefusal();
+    }
+
+    private void finishAttempts(List<Outcome> answer) {
+      outcomes = answer;
+      cluster.trace("%s wrote %s: %s", gateway, versions, outcomes);
+      for (int index = 0; index < outcomes.size(); index++) {
+        attempts.get(index).finish(outcomes.get(index));
+      }
+    }
+  }
+
+  /** A read of one key through RESP or HTTP, whose reply may show only a part of the version. */
+  final class KeyRead {
+    private final Gateway gateway;
+    private final Object sender;
+    private final ReadAttempt attempt;
+    private final AvailabilityChecker.Request request;
+    private final long lastAttemptIndex = attemptCount - 1;
+    private KeyVersion required;
+
+    private KeyRead(Gateway gateway, Object sender, Meter meter) {
+      this.gateway = gateway;
+      this.sender = sender;
+      attempt = new ReadAttempt(meter);
+      required = Meter.chooseHigher(attempt.acknowledgedAtStart, attempt.readAtStart);
+      request = cluster.getAvailability().beginRead(gateway, new RecordList().addKey(meter.key));
+      cluster.trace("%s reads %s on a port", gateway, meter);
+    }
+
+    /** Makes the read cover {@code write}, which was open at its start and has been answered. */
+    void requireIfAcknowledged(Write write) {
+      for (int index = 0; index < write.versions.size(); index++) {
+        Version version = write.versions.get(index);
+        if (version.meter.equals(attempt.meter) && write.outcomes.get(index).isAcknowledged()) {
+          required = Meter.chooseHigher(required, version.keyVersion);
+        }
+      }
+    }
+
+    void fail(Outcome outcome) {
+      failedReadCount++;
+      request.checkFailure(0, outcome);
+    }
+
+    /**
+     * Checks that a permitted version has {@code value}, unless that is null, and matches {@code
+     * filter}. If several do, the lowest counts as read.
+     */
+    void finish(Predicate<KeyVersion> filter, byte @Nullable [] value) {
+      Meter meter = attempt.meter;
+      readCount++;
+      if (required.equals(KeyVersion.NEVER_WRITTEN) && filter.test(required)) {
+        return;
+      }
+      List<Version> matching =
+          meter.versions.stream()
+              .filter(it -> filter.test(it.keyVersion))
+              .filter(it -> value == null || Arrays.equals(value, it.value))
+              .toList();
+      cluster.trace("%s read %s on a port: one of %s", gateway, meter, matching);
+      List<Version> permitted =
+          matching.stream()
+              .filter(it -> it.mayExist() && !required.isAbove(it.keyVersion))
+              .filter(it -> !it.isOrderedAfter(sender, lastAttemptIndex))
+              .sorted(Comparator.comparing(it -> it.keyVersion))
+              .toList();
+      Invariant.PORT_READ.check(
+          !permitted.isEmpty(),
+          "the read of %s through %s matches %s, but must cover %s",
+          meter,
+          gateway,
+          matching,
+          required);
+      Version lowest = permitted.getFirst();
+      if (permitted.size() == 1) {
+        lowest.recordAppearance();
+        cluster.getSavedValues().checkValue(attempt.savedAtStart, lowest, "is read");
+      }
+      cluster
+          .getDurability()
+          .check(Invariant.P4, meter, lowest.keyVersion, "when a port returns it");
+      meter.recordRead(lowest.keyVersion);
+    }
+  }
+
   private final class WriteAttempt {
-    final Router router;
+    final Object sender;
     final Version.Row row;
     final Version version;
     final long attemptIndex = attemptCount++;
@@ -185,14 +298,14 @@ public final class CheckedRequests {
     final int epochAtStart = cluster.getRings().getLatest().getEpoch();
     final boolean isCertainConflict;
 
-    WriteAttempt(Gateway gateway, Version.Row row) {
+    WriteAttempt(Object sender, Version.Row row) {
       this.row = row;
       version = row.version();
       long minTime = row.resolveTime(cluster.getEarliestUnixMillis());
       version.minTime = Math.min(version.minTime, minTime);
       version.mayHaveEarlierTime |= minTime < version.foreignReceiveTime;
-      router = gateway.router();
-      version.recordAttempt(router, attemptIndex);
+      this.sender = sender;
+      version.recordAttempt(sender, attemptIndex);
       cluster.getSavedValues().recordAttempt(version);
       KeyVersion acknowledged = version.meter.getAcknowledgedVersion();
       storedAtStart = Meter.chooseHigher(acknowledged, version.meter.getReadVersion());
@@ -256,12 +369,12 @@ public final class CheckedRequests {
       cluster.getSavedValues().recordSaved(version);
     }
 
-    /** A router keeps the order of its writes, so its later ones are no cause. */
+    /** A sender keeps the order of its writes, so its later ones are no cause. */
     void checkCause(Invariant invariant, Outcome outcome, Predicate<KeyVersion> isCause) {
       invariant.check(
           version.meter.versions.reversed().stream()
               .filter(other -> !other.equals(version) && other.mayExist())
-              .filter(other -> !other.isOrderedAfter(router, attemptIndex))
+              .filter(other -> !other.isOrderedAfter(sender, attemptIndex))
               .anyMatch(other -> isCause.test(other.keyVersion)),
           "%s is %s, but no other write explains that",
           version,

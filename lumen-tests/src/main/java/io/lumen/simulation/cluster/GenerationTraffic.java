@@ -86,12 +86,12 @@ final class GenerationTraffic {
         : meter.versions.get(random.nextInt(meter.versions.size()));
   }
 
-  private Version createDeletion(Meter meter) {
+  Version createDeletion(Meter meter) {
     long sequence = Math.max(0, meter.lastSequence + random.nextInt(-1, 2));
     return meter.getTombstone(new KeyVersion(meter.getLastVersion().generation(), sequence, true));
   }
 
-  private Version createReset(Meter meter) {
+  Version createReset(Meter meter) {
     long generation =
         MeterSwaps.chooseResetGeneration(
             meter.getLastVersion().generation(), cluster.getSimulation().getUnixMillis(), random);
@@ -99,7 +99,7 @@ final class GenerationTraffic {
   }
 
   /** One in three differs from the meter's last reading only in its generation. */
-  private Version createSwap(Meter meter) {
+  Version createSwap(Meter meter) {
     KeyVersion last = meter.getLastVersion();
     long generation =
         MeterSwaps.chooseSwapGeneration(

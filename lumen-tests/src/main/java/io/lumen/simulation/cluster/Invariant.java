@@ -27,6 +27,8 @@ public enum Invariant {
   THIRD_COPY("a healthy home gets every copy without repair"),
   UPGRADE("a node of feature level 3 receives only the formats of that level"),
   OUTCOME("SAVED, SUPERSEDED and CONFLICT mean what the interface says"),
+  PORT_READ(
+      "RESP and HTTP return what was acknowledged or read before, and no later write of the connection"),
   SCAN("a scan returns each acknowledged key of its partitions once"),
   OUTAGE("a count or an event shows a state that its key had during the request"),
   FEED("the change feed keeps F1 to F4"),

@@ -66,6 +66,12 @@ public final class SeedRun {
   /** One seed in this many has the native table, and replays its logs in shards. */
   private static final int SEEDS_PER_OFF_HEAP_SEED = 3;
 
+  /** In one seed of this many, the direct client has the Java client's workers. */
+  private static final int SEEDS_PER_JAVA_CLIENT = 3;
+
+  /** One seed in this many also runs a {@link PortTraffic}. */
+  private static final int SEEDS_PER_PORT_TRAFFIC = 2;
+
   /** One seed in this many ends with a {@link LoadPhase}. */
   private static final int SEEDS_PER_LOAD_PHASE = 4;
 
@@ -108,8 +114,12 @@ public final class SeedRun {
                 ? RollingUpgrade.OLD_FEATURE_LEVEL
                 : Versions.CURRENT.supportedFeatureLevel());
     counters = cluster.getCounters();
-    cluster.addClient();
-    cluster.addClient();
+    if (random.nextInt(SEEDS_PER_JAVA_CLIENT) == 0) {
+      cluster.addJavaClient();
+    } else {
+      cluster.addDirectClient();
+    }
+    cluster.addForwardingClient();
     cluster.getNetwork().setSocketBufferBytes(random.nextBoolean() ? 256 << 10 : 16 << 10);
     int meterCount = random.nextInt(4) == 0 ? random.nextInt(60, 200) : random.nextInt(12, 60);
     var shape =
@@ -151,6 +161,10 @@ public final class SeedRun {
     cluster.getAvailability().start();
     var generations = new GenerationTraffic(cluster, workload, counters);
     generations.start();
+    var ports = new PortTraffic(cluster, workload, generations);
+    if (random.nextInt(SEEDS_PER_PORT_TRAFFIC) == 0) {
+      ports.start();
+    }
     Optional<CutoffTraffic> cutoffs =
         hasCutoffs(simulation.getSeed())
             ? Optional.of(new CutoffTraffic(cluster, workload, counters))
@@ -184,6 +198,7 @@ public final class SeedRun {
     simulation.runFor(random.nextLong(SECONDS.toNanos(1)));
     upgrade.ifPresent(RollingUpgrade::waitForUpgrades);
     workload.drain();
+    ports.waitForReplies();
     if (!lastingFaults.isEmpty()) {
       lastingFaults.checkServiceAndEnd();
       counters.put("seeds with lasting faults", 1L);

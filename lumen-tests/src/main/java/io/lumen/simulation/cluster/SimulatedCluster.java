@@ -178,11 +178,25 @@ public final class SimulatedCluster {
             directory,
             config.withMinRelaySetCount(settings.minRelaySetCount()),
             simulation.createRandom());
-    clients.add(new Gateway(router, thread));
-    directories.put(clients.getLast(), directory);
+    registerClient(new Gateway(router, thread), directory);
+    return directory;
+  }
+
+  /** Starts a Java client with several workers, and returns once it knows the ring. */
+  Gateway addJavaClient() {
+    var process =
+        new JavaClientProcess(
+            this, network.startProcess(createAddress("client-" + clients.size())));
+    registerClient(process.getGateway(), process.client.getDirectory());
+    return clients.getLast();
+  }
+
+  private void registerClient(Gateway client, RemoteDirectory directory) {
+    clients.add(client);
+    directories.put(client, directory);
     List<Address> seeds = getSeeds();
     knownAddresses.put(
-        clients.getLast(),
+        client,
         () ->
             Stream.concat(
                     seeds.stream(),
@@ -190,7 +204,6 @@ public final class SimulatedCluster {
                         .flatMap(it -> it.getMembers().stream())
                         .map(it -> directory.findAddress(it.diskId())))
                 .toList());
-    return directory;
   }
 
   /** Returns whether the client has had a healthy link to a node whose address it knows. */

@@ -4,7 +4,6 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.WriterTimes;
-import io.lumen.routing.Router;
 import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +63,8 @@ public final class Version {
   private int refusalCount;
   private boolean hasAppeared;
 
-  /** The router of all attempts, or null if they had several. */
-  private @Nullable Router onlyRouter;
+  /** The port or connection of all attempts, or null if they had several. */
+  private @Nullable Object onlySender;
 
   private long firstAttemptIndex;
 
@@ -89,18 +88,18 @@ public final class Version {
   }
 
   /** {@code attemptIndex} rises with each attempt of any version. */
-  void recordAttempt(@Nullable Router router, long attemptIndex) {
+  void recordAttempt(@Nullable Object sender, long attemptIndex) {
     if (attemptCount++ == 0) {
-      onlyRouter = router;
+      onlySender = sender;
       firstAttemptIndex = attemptIndex;
-    } else if (!Objects.equals(onlyRouter, router)) {
-      onlyRouter = null;
+    } else if (!Objects.equals(onlySender, sender)) {
+      onlySender = null;
     }
   }
 
-  /** Returns whether every attempt was passed to {@code router}, after {@code attemptIndex}. */
-  boolean isOrderedAfter(Router router, long attemptIndex) {
-    return router.equals(onlyRouter) && firstAttemptIndex > attemptIndex;
+  /** Returns whether every attempt was passed to {@code sender}, after {@code attemptIndex}. */
+  boolean isOrderedAfter(Object sender, long attemptIndex) {
+    return sender.equals(onlySender) && firstAttemptIndex > attemptIndex;
   }
 
   /** Returns whether any attempt to write this version was, or still may be, applied. */

@@ -90,6 +90,10 @@ public final class Workload {
     isLimitedToClients = condition;
   }
 
+  boolean isRunning() {
+    return isRunning;
+  }
+
   /** Sends nothing more. */
   public void stop() {
     isRunning = false;
@@ -233,7 +237,7 @@ public final class Workload {
   }
 
   /** Mostly the next reading; otherwise a duplicate, a stale or a conflicting one. */
-  private Version chooseVersion(Meter meter) {
+  Version chooseVersion(Meter meter) {
     int percentile = meter.versions.isEmpty() ? 0 : random.nextInt(100);
     if (percentile < 86) {
       return meter.createVersion(meter.lastSequence + random.nextInt(1, 3), chooseValueLength());

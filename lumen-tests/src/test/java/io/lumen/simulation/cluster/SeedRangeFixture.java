@@ -30,7 +30,14 @@ abstract class SeedRangeFixture {
           "deletes",
           "late resends",
           "imports",
-          "life cycle RESET");
+          "life cycle RESET",
+          "records replayed in shards",
+          "workers of Java clients",
+          "RESP reads",
+          "HTTP writes",
+          "faults at GET_WATERMARK",
+          "faults at QUERY",
+          "faults at LIST_CHANGES");
 
   private final long firstSeed;
   private final Map<String, Long> totals = new TreeMap<>();
