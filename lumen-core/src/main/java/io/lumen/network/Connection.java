@@ -2,7 +2,6 @@ package io.lumen.network;
 
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Role;
-import org.jspecify.annotations.Nullable;
 
 /** An ordered, reliable stream of frames. All methods run on the owner's event loop. */
 public interface Connection {
@@ -31,14 +30,8 @@ public interface Connection {
    */
   default void prioritize() {}
 
-  /**
-   * Keeps the body of the frame that is being delivered valid until its release, at the latest in
-   * the next task. Returns null unless workers have read the frame, which shows that the event loop
-   * is saturated.
-   */
-  default @Nullable RetainedFrame retainFrame() {
-    return null;
-  }
+  /** Lets the threads of a saturated event loop offer this connection's frames to the handler. */
+  default void setParallelHandler(ParallelHandler handler) {}
 
   /** Stops or resumes reading the socket. It is a hint that saves wake-ups. */
   default void setInputPaused(boolean isPaused) {}

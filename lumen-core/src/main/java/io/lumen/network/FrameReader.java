@@ -1,7 +1,7 @@
 package io.lumen.network;
 
+import io.netty.buffer.Unpooled;
 import io.lumen.protocol.Frame;
-import io.lumen.protocol.ProtocolException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -21,9 +21,6 @@ final class FrameReader {
 
   /** The undelivered input, from the start of a frame. Null if there is none. */
   private @Nullable ByteBuf buffered;
-
-  /** The buffer of the frame that is being delivered. */
-  private @Nullable ByteBuf source;
 
   FrameReader(ByteBufAllocator allocator, BooleanSupplier isReady, Consumer<Frame> consumer) {
     this.allocator = allocator;
@@ -60,7 +57,7 @@ final class FrameReader {
   private static int countMissingBytes(ByteBuf input) {
     int byteCount = input.readableBytes();
     int size = byteCount < Frame.HEADER_BYTES ? 0 : readFrameSize(toByteBuffer(input), 0);
-    return size > byteCount ? size - byteCount : FrameIndexer.UNKNOWN_OFFSET;
+    return size > byteCount ? size - byteCount : Integer.MAX_VALUE;
   }
 
   private boolean deliverFrames(ByteBuf input) {
@@ -69,7 +66,6 @@ final class FrameReader {
     }
     ByteBuffer bytes = toByteBuffer(input);
     int offset = 0;
-    source = input;
     while (bytes.limit() - offset >= Frame.HEADER_BYTES && isReady.getAsBoolean()) {
       int size = readFrameSize(bytes, offset);
       if (size > bytes.limit() - offset) {
@@ -79,29 +75,14 @@ final class FrameReader {
       consumer.accept(Frame.decode(bytes, offset));
       offset += size;
     }
-    source = null;
     return offset > 0;
   }
 
-  /** See {@link Connection#retainFrame}. {@code indexer} has seen the input of the latest call. */
-  @SuppressWarnings("ReferenceEquality") // Buffers with the same content are equal.
-  @Nullable RetainedFrame retainFrame(FrameIndexer indexer) {
-    // Undelivered input may still be moved to the start of the buffer.
-    if (source == null || (source == buffered && source.isReadable())) {
-      return null;
-    }
-    return new RetainedFrame(
-        source == buffered ? null : indexer.findBatch(source.readerIndex()),
-        source.retain()::release);
-  }
-
-  /** Returns where a frame starts in the next input, or {@link FrameIndexer#UNKNOWN_OFFSET}. */
-  int findNextFrameOffset() {
-    try {
-      return buffered == null ? 0 : countMissingBytes(buffered);
-    } catch (ProtocolException e) {
-      return FrameIndexer.UNKNOWN_OFFSET; // The delivery of that frame reports it.
-    }
+  /** Returns the undelivered input, which the caller passes to {@link #readFrames} again. */
+  ByteBuf takeBuffer() {
+    ByteBuf input = buffered == null ? Unpooled.EMPTY_BUFFER : buffered;
+    buffered = null;
+    return input;
   }
 
   private static int readFrameSize(ByteBuffer bytes, int offset) {

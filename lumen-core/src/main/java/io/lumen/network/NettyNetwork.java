@@ -1,6 +1,5 @@
 package io.lumen.network;
 
-import io.lumen.protocol.RecordBatch;
 import io.lumen.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -22,7 +21,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,30 +79,16 @@ public final class NettyNetwork implements Network {
     return PollingEventLoop.create(threadFactory, ioFactory);
   }
 
-  /**
-   * Creates the event loop of a node, on epoll. While {@code isSaturated}, {@code workers} read up
-   * to {@code maxTurnBytes} for it in each turn, and index its writes in batches from {@code
-   * batchFactory}.
-   */
+  /** Creates the event loop of a node, on epoll. It uses the readers while {@code isSaturated}. */
   public static EventLoop startNodeEventLoop(
-      String threadName,
-      WorkerThreads workers,
-      BooleanSupplier isSaturated,
-      int maxTurnBytes,
-      Supplier<RecordBatch> batchFactory) {
-    if (workers.getWorkerCount() == 0) {
+      String threadName, ReaderPool readers, BooleanSupplier isSaturated) {
+    if (readers.getThreadCount() == 1) {
       return startEventLoop(threadName, NODE_SOCKETS_PER_TURN);
     }
     IoHandlerFactory epoll = HalfCloseEpollHandler.createFactory(NODE_SOCKETS_PER_TURN);
     return PollingEventLoop.create(
         new DefaultThreadFactory(threadName, true),
-        executor ->
-            new ReadAheadHandler(
-                epoll.newHandler(executor),
-                executor,
-                workers,
-                isSaturated,
-                new ReadAheadBuffers(maxTurnBytes, batchFactory)));
+        executor -> new ParallelInputHandler(epoll.newHandler(executor), readers, isSaturated));
   }
 
   /** Closes the loop's channels, and waits for its thread to end. */

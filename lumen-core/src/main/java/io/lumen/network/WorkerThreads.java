@@ -7,7 +7,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +28,6 @@ public final class WorkerThreads {
 
   private final int workerCount;
   private final Executor executor;
-  private final LongAdder busyNanos = new LongAdder();
-  private @Nullable Job deferredJob;
 
   public WorkerThreads(int workerCount) {
     this(workerCount, createPool(workerCount));
@@ -70,57 +67,23 @@ public final class WorkerThreads {
 
   /** Starts the tasks on at most {@code maxWorkerCount} workers. The caller must join the job. */
   public Job startTasks(int taskCount, int maxWorkerCount, IntConsumer task) {
-    var job = new Job(taskCount, maxWorkerCount, task);
-    wakeWorkers(job);
+    var job = new Job(taskCount, task);
+    for (int count = Math.min(maxWorkerCount, workerCount); count > 0; count--) {
+      executor.execute(job::runUnclaimedTasks);
+    }
     return job;
-  }
-
-  /**
-   * As {@link #startTasks}, but the workers start at {@link #startDeferredJob}. A job that the
-   * caller need not wait for then does not take them from one that it does.
-   */
-  Job deferTasks(int taskCount, int maxWorkerCount, IntConsumer task) {
-    deferredJob = new Job(taskCount, maxWorkerCount, task);
-    return deferredJob;
-  }
-
-  /** Queues the job of {@link #deferTasks}, if there is one. Call it on that method's thread. */
-  public void startDeferredJob() {
-    if (deferredJob != null) {
-      wakeWorkers(deferredJob);
-      deferredJob = null;
-    }
-  }
-
-  private void wakeWorkers(Job job) {
-    for (int count = Math.min(job.maxWorkerCount, workerCount); count > 0; count--) {
-      executor.execute(() -> helpWithJob(job));
-    }
-  }
-
-  private void helpWithJob(Job job) {
-    long startNanos = System.nanoTime();
-    job.runUnclaimedTasks();
-    busyNanos.add(System.nanoTime() - startNanos);
-  }
-
-  /** Returns the time that all workers together have spent on tasks. */
-  public long getBusyNanos() {
-    return busyNanos.sum();
   }
 
   /** The tasks of one fork. What precedes the fork is visible to them, and their writes to join. */
   public static final class Job {
     private final int taskCount;
-    private final int maxWorkerCount;
     private final IntConsumer task;
     private final AtomicInteger nextIndex = new AtomicInteger();
     private final AtomicInteger endedCount = new AtomicInteger();
     private final Semaphore completion = new Semaphore(0);
     private volatile @Nullable Throwable failure;
 
-    private Job(int taskCount, int maxWorkerCount, IntConsumer task) {
-      this.maxWorkerCount = maxWorkerCount;
+    private Job(int taskCount, IntConsumer task) {
       this.taskCount = taskCount;
       this.task = task;
     }

@@ -116,6 +116,17 @@ public record Frame(
 
   /** Decodes the complete frame at {@code offset}; its body is a view of {@code buffer}. */
   public static Frame decode(ByteBuffer buffer, int offset) {
+    return decode(buffer, offset, buffer.slice(offset + HEADER_BYTES, buffer.getInt(offset)));
+  }
+
+  /** The same, but the body has the offsets of {@code buffer}, and so does not start at 0. */
+  public static Frame decodeInPlace(ByteBuffer buffer, int offset) {
+    int start = offset + HEADER_BYTES;
+    return decode(
+        buffer, offset, buffer.duplicate().limit(start + buffer.getInt(offset)).position(start));
+  }
+
+  private static Frame decode(ByteBuffer buffer, int offset, ByteBuffer body) {
     long idAndAllowance = buffer.getLong(offset + REQUEST_ID_OFFSET);
     return new Frame(
         ByteSource.toEnum(TYPES, buffer.getShort(offset + TYPE_OFFSET)),
@@ -125,7 +136,7 @@ public record Frame(
         buffer.getInt(offset + REQUIRED_EPOCH_OFFSET),
         buffer.getLong(offset + DURABLE_COMMIT_OFFSET),
         (int) (idAndAllowance >>> REQUEST_ID_BITS),
-        buffer.slice(offset + HEADER_BYTES, buffer.getInt(offset)).order(ByteOrder.LITTLE_ENDIAN));
+        body.order(ByteOrder.LITTLE_ENDIAN));
   }
 
   /** Returns a body that holds UTF-8 text. */

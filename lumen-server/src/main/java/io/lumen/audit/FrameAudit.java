@@ -65,12 +65,21 @@ public final class FrameAudit {
    * Otherwise the reply to one request could hide another from the log. Call it for every request.
    */
   public void checkRequestId(long requestId) {
-    if (requestId <= lastRequestId && audit.isEnabled()) {
+    if (!acceptsRequestId(requestId)) {
       throw new ProtocolException(
           "Request IDs must increase: requestId=%d, lastRequestId=%d"
               .formatted(requestId, lastRequestId));
     }
     lastRequestId = requestId;
+  }
+
+  /** Returns whether {@link #checkRequestId} would not throw. */
+  public boolean acceptsRequestId(long requestId) {
+    return requestId > lastRequestId || !isEnabled();
+  }
+
+  public boolean isEnabled() {
+    return audit.isEnabled();
   }
 
   /** Call it before an allowed request of any type is handled. */
@@ -103,8 +112,17 @@ public final class FrameAudit {
     }
   }
 
+  /** As {@link #observeWrite}, for a write without a tombstone. */
+  public void observeReadings(int recordCount) {
+    audit.countWrites(recordCount);
+  }
+
   public void observeRead(RecordBatch keys) {
-    audit.countReads(keys.getCount());
+    observeReadKeys(keys.getCount());
+  }
+
+  public void observeReadKeys(int keyCount) {
+    audit.countReads(keyCount);
   }
 
   /** Logs a request that the connection's role does not allow. */

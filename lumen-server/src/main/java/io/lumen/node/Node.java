@@ -1,5 +1,6 @@
 package io.lumen.node;
 
+import io.lumen.replication.ParallelReplica;
 import io.lumen.audit.ConnectionAudit;
 import io.lumen.cutoff.CutoffReplica;
 import io.lumen.health.HealthChecks;
@@ -210,12 +211,16 @@ public final class Node implements StatusSource {
             membership::getGossipedClusterId,
             () -> getClusterMonitor().pollActivities());
     var sealAcceptor = new SealAcceptor(context, voting, epochFence);
+    var writer = new ReplicaWriter(context, voting, epochFence, routerConfig.maxQueuedBytes());
+    var reader =
+        new ReplicaReader(
+            context, voting, epochFence, routerConfig.maxQueuedBytes(), repair::onGap);
     handlers =
         new RequestHandlers(
             forwarded,
-            new ReplicaWriter(context, voting, epochFence, routerConfig.maxQueuedBytes()),
-            new ReplicaReader(
-                context, voting, epochFence, routerConfig.maxQueuedBytes(), repair::onGap),
+            writer,
+            reader,
+            new ParallelReplica(context, epochFence, writer, reader),
             new SilentLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
             new SharedCounts(router),
             new ChangeLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),

@@ -1,5 +1,7 @@
 package io.lumen.node;
 
+import io.lumen.network.ReaderPool;
+import java.util.function.Function;
 import io.lumen.access.AccessControl;
 import io.lumen.access.CredentialsMonitor;
 import io.lumen.access.Port;
@@ -18,7 +20,6 @@ import io.lumen.protocol.Versions;
 import io.lumen.resp.RespService;
 import io.lumen.routing.RouterConfig;
 import io.lumen.storage.FileDisk;
-import io.lumen.storage.NativeRecordBatch;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import io.lumen.transport.ConnectionAdmission;
@@ -86,15 +87,9 @@ public final class NodeProcess implements AutoCloseable {
   public static NodeProcess start(NodeConfig config, ListenerConfig listener, Path dataDirectory)
       throws IOException {
     FailStop.installPolicy();
-    var workers =
-        new WorkerThreads(ResourcePlan.countWorkers(Runtime.getRuntime().availableProcessors()));
+    int workerCount = ResourcePlan.countWorkers(Runtime.getRuntime().availableProcessors());
     return start(
-        config,
-        listener,
-        dataDirectory,
-        workers,
-        SaturationDetector.forCallingThread(workers),
-        false);
+        config, listener, dataDirectory, workerCount, SaturationDetector::forCallingThread, false);
   }
 
   /**
@@ -104,27 +99,24 @@ public final class NodeProcess implements AutoCloseable {
   public static NodeProcess startScratch(
       NodeConfig config, ListenerConfig listener, Path dataDirectory) throws IOException {
     FailStop.installPolicy();
-    return start(config, listener, dataDirectory, WorkerThreads.NONE, () -> false, true);
+    return start(config, listener, dataDirectory, 0, _ -> () -> false, true);
   }
 
-  /** The event loop uses {@code workers} while {@code isSaturated}, which it calls in each turn. */
+  /** In each turn, the event loop asks the detector whether to use its workers. */
   static NodeProcess start(
       NodeConfig config,
       ListenerConfig listener,
       Path dataDirectory,
-      WorkerThreads workers,
-      BooleanSupplier isSaturated,
+      int workerCount,
+      Function<ReaderPool, BooleanSupplier> detectorFactory,
       boolean isScratch)
       throws IOException {
     ResourcePlan plan = planResources(config);
+    var readers = new ReaderPool(workerCount, plan.getPhaseBytes());
     EventLoop eventLoop =
         NettyNetwork.startNodeEventLoop(
-            "lumen-event-loop",
-            workers,
-            isSaturated,
-            plan.getReadAheadBytes(),
-            NativeRecordBatch::new);
-    var process = new NodeProcess(eventLoop, workers, isScratch);
+            "lumen-event-loop", readers, detectorFactory.apply(readers));
+    var process = new NodeProcess(eventLoop, new WorkerThreads(workerCount), isScratch);
     try {
       process.open(config, plan, listener, dataDirectory);
     } catch (IOException | RuntimeException e) {

@@ -1,5 +1,8 @@
 package io.lumen.node;
 
+import io.lumen.network.ParallelHandler;
+import io.lumen.network.ParallelStage;
+import io.lumen.replication.ParallelReplica;
 import io.lumen.audit.ConnectionAudit;
 import io.lumen.audit.FrameAudit;
 import io.lumen.network.Connection;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The answering side of one connection: its handshake, and the admission of its requests. If a node
  * has opened the connection, the link to that node shares it.
  */
-final class PeerSession implements ConnectionHandler {
+final class PeerSession implements ConnectionHandler, ParallelHandler {
   private final NodeContext context;
   private final VersionFence versionFence;
   private final Witnesses witnesses;
@@ -62,6 +65,7 @@ final class PeerSession implements ConnectionHandler {
   public void onOpened(Connection opened) {
     caller = new Caller(context, links, opened);
     openSessions.add(this);
+    opened.setParallelHandler(this);
   }
 
   @Override
@@ -70,13 +74,7 @@ final class PeerSession implements ConnectionHandler {
       replyHandler.onFrame(frame);
       return;
     }
-    var call =
-        new Call(
-            Objects.requireNonNull(caller),
-            frame.requestId(),
-            frame.type().getTrafficClass(),
-            frame.getSize());
-    call.caller().getAudit().checkRequestId(frame.requestId());
+    Call call = createCall(frame);
     if (frame.type() == FrameType.HELLO) {
       handleHello(call, Hello.decode(frame.body()));
       return;
@@ -90,27 +88,83 @@ final class PeerSession implements ConnectionHandler {
       call.refuse("%s requires the role %s".formatted(frame.type(), requiredRole));
       return;
     }
-    if (remote.diskId() != 0) {
-      witnesses.observe(remote, frame.durableCommit());
-      links.getLink(remote.diskId()).recordReceivedRequest(context.scheduler.getNanos());
-      if (frame.epoch() > context.currentRing.getEpoch()
-          && frame.type() != FrameType.ANNOUNCE_RING) {
-        listener.onNewerEpoch(remote.diskId());
-      }
-    }
-    if (isForeign(remote) || !versionFence.isCompatible(remote)) {
-      // The handshake came before this node had a ring, or before the feature level rose.
+    recordSender(remote, frame);
+    if (mustDisconnect(remote)) {
       close();
     } else {
-      if (frame.status() == Status.OVERLOADED) {
-        handlers.replicaReader().recordCreditWait(call);
-      }
+      recordCreditWait(call, frame);
       call.caller().getAudit().observeRequest(frame);
       handlers.dispatch(call, frame, acknowledgements);
       if (frame.type() == FrameType.WRITE_BACK) {
         context.committer.recordWriteBack();
       }
     }
+  }
+
+  @Override
+  public ParallelStage getStage() {
+    return handlers.parallelReplica();
+  }
+
+  /** Of the node's state, it changes only this connection's last request ID. */
+  @Override
+  public @Nullable Runnable tryAddFrame(Frame frame, int threadIndex) {
+    Hello sender = remote;
+    Caller opened = Objects.requireNonNull(caller);
+    if (sender == null
+        || !opened.getConnection().getRole().includes(frame.type().getRequiredRole())
+        || !opened.getAudit().acceptsRequestId(frame.requestId())
+        || mustDisconnect(sender)) {
+      return null;
+    }
+    ParallelReplica.Request request = handlers.parallelReplica().tryAddFrame(frame, threadIndex);
+    if (request == null) {
+      return null;
+    }
+    Call call = createCall(frame);
+    return () -> {
+      recordSender(sender, frame);
+      recordCreditWait(call, frame);
+      request.complete(call, acknowledgements);
+    };
+  }
+
+  /** Votes depend on none of these frames. An audit needs the requests in their order. */
+  @Override
+  public boolean mayOvertake(Frame frame) {
+    FrameType type = frame.type();
+    boolean isIndependent =
+        type.isForwarded() || type == FrameType.PROBE || type == FrameType.REPORT_METRICS;
+    return (type.isReply() && remote != null && remote.diskId() != 0 && type != FrameType.AUTHENTICATE)
+        || (isIndependent && !Objects.requireNonNull(caller).getAudit().isEnabled());
+  }
+
+  private Call createCall(Frame request) {
+    Objects.requireNonNull(caller).getAudit().checkRequestId(request.requestId());
+    return new Call(
+        caller, request.requestId(), request.type().getTrafficClass(), request.getSize());
+  }
+
+  private void recordSender(Hello sender, Frame request) {
+    if (sender.diskId() != 0) {
+      witnesses.observe(sender, request.durableCommit());
+      links.getLink(sender.diskId()).recordReceivedRequest(context.scheduler.getNanos());
+      if (request.epoch() > context.currentRing.getEpoch()
+          && request.type() != FrameType.ANNOUNCE_RING) {
+        listener.onNewerEpoch(sender.diskId());
+      }
+    }
+  }
+
+  private void recordCreditWait(Call call, Frame request) {
+    if (request.status() == Status.OVERLOADED) {
+      handlers.replicaReader().recordCreditWait(call);
+    }
+  }
+
+  /** Returns whether the handshake came before this node's ring or feature level, and misfits it. */
+  private boolean mustDisconnect(Hello sender) {
+    return isForeign(sender) || !versionFence.isCompatible(sender);
   }
 
   private boolean isForeign(Hello hello) {

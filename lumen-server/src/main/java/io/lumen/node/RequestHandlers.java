@@ -1,5 +1,6 @@
 package io.lumen.node;
 
+import io.lumen.replication.ParallelReplica;
 import io.lumen.cutoff.CutoffReplica;
 import io.lumen.health.HealthChecks;
 import io.lumen.outage.SharedCounts;
@@ -31,6 +32,7 @@ record RequestHandlers(
     ForwardedRequests forwarded,
     ReplicaWriter replicaWriter,
     ReplicaReader replicaReader,
+    ParallelReplica parallelReplica,
     SilentLister silentLister,
     SharedCounts silentCounts,
     ChangeLister changeLister,

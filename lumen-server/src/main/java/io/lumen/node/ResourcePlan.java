@@ -42,7 +42,7 @@ public final class ResourcePlan {
 
   private static final long MIN_TABLE_BYTES = 16 * MIB;
 
-  private static final int MAX_READ_AHEAD_BYTES = 8 * MIB;
+  private static final int MAX_PHASE_BYTES = 8 * MIB;
 
   /** With this many, the event loop's own steps take most of a turn. */
   private static final int MAX_WORKER_COUNT = 7;
@@ -144,9 +144,9 @@ public final class ResourcePlan {
     return memoryBytes / 64;
   }
 
-  /** Returns the input of one turn. Two turns are in flight, in place of those socket buffers. */
-  int getReadAheadBytes() {
-    return computeShare(getReserveBytes(), 8, MAX_READ_AHEAD_BYTES);
+  /** Returns the input of one parallel phase, which takes the place of those socket buffers. */
+  int getPhaseBytes() {
+    return computeShare(getReserveBytes(), 8, MAX_PHASE_BYTES);
   }
 
   /** Returns the threads that help a saturated event loop. The small profile's JVM has one CPU. */

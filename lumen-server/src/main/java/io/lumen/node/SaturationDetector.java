@@ -1,6 +1,6 @@
 package io.lumen.node;
 
-import io.lumen.network.WorkerThreads;
+import io.lumen.network.ReaderPool;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -52,11 +52,11 @@ final class SaturationDetector implements BooleanSupplier {
   }
 
   /** Returns a detector for the thread that calls {@link #getAsBoolean}. */
-  static SaturationDetector forCallingThread(WorkerThreads workers) {
+  static SaturationDetector forCallingThread(ReaderPool readers) {
     return new SaturationDetector(
         System::nanoTime,
         ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
-        workers::getBusyNanos);
+        readers::getWorkerNanos);
   }
 
   /** Returns whether the loop is saturated. */

@@ -53,6 +53,10 @@ public final class Seals {
     return sliceKey(seal.getRequest().marker(), 0);
   }
 
+  public boolean isEmpty() {
+    return sealsByKey.isEmpty();
+  }
+
   /** Returns the seals, of which some may have ended. */
   public List<Seal> listSeals() {
     return List.copyOf(sealsByKey.values());

@@ -50,7 +50,16 @@ public final class ReplicaReader {
     this.epochFence = epochFence;
     this.maxQueuedBytes = maxQueuedBytes;
     this.gapListener = gapListener;
-    lookup = new RecordLookup(context, maxQueuedBytes);
+    lookup = createLookup();
+  }
+
+  RecordLookup createLookup() {
+    return new RecordLookup(context, maxQueuedBytes);
+  }
+
+  /** Returns the size of further replies that may wait for a commit. */
+  long getFreeReplyBytes() {
+    return maxQueuedBytes - heldBytes;
   }
 
   public void handleReadRecords(Call call, Frame frame) {
@@ -61,9 +70,7 @@ public final class ReplicaReader {
     BitSet blockedIndexes = context.seals.findBlockedReads(keys);
     if (status != Status.OK) {
       call.replyPaced(status);
-    } else if (heldBytes + call.connection().getQueuedBytes() > maxQueuedBytes
-        || context.committer.isSaturated()
-        || blockedIndexes.cardinality() == keys.getCount()) {
+    } else if (isOverloaded(call) || blockedIndexes.cardinality() == keys.getCount()) {
       call.replyPaced(Status.OVERLOADED);
     } else if (lookup.tryLookUp(call)) {
       blockedIndexes.stream().forEach(lookup::addAbstention);
@@ -71,12 +78,31 @@ public final class ReplicaReader {
     }
   }
 
+  /** Answers a read that has passed the epoch fence. It takes ownership of {@code records}. */
+  void voteOnRead(Call call, int partition, ByteSink records, long commit) {
+    Status status = checkVoting(Status.OK, partition);
+    if (status == Status.OK && !isOverloaded(call)) {
+      holdReply(call, records, commit);
+    } else {
+      call.replyPaced(status == Status.OK ? Status.OVERLOADED : status);
+      records.release();
+    }
+  }
+
+  private boolean isOverloaded(Call call) {
+    return heldBytes + call.connection().getQueuedBytes() > maxQueuedBytes
+        || context.committer.isSaturated();
+  }
+
   private void replyWhenDurable(Call call, ByteBuffer records, long commit) {
     if (isDurable(commit)) {
       call.replyPaced(Status.OK, records);
-      return;
+    } else {
+      holdReply(call, new ByteSink(records.remaining(), true).put(records), commit);
     }
-    ByteSink held = new ByteSink(records.remaining(), true).put(records);
+  }
+
+  private void holdReply(Call call, ByteSink held, long commit) {
     heldBytes += held.getSize();
     context.committer.runWhenDurable(
         commit,

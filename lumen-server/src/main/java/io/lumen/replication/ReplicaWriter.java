@@ -1,5 +1,6 @@
 package io.lumen.replication;
 
+import io.lumen.storage.NativeRecordBatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.peer.Call;
@@ -20,12 +21,10 @@ import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.Admission;
-import io.lumen.storage.BatchWrite;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * Stores coordinators' writes as one home replica. A write that finds the open commit full waits
@@ -39,20 +38,27 @@ public final class ReplicaWriter {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(2);
   private static final int WAITING_OVERHEAD_BYTES = 256;
 
-  /** Leaves space for the copies with which cleaning follows a run. */
-  private static final int RUNS_PER_COMMIT_BUFFER = 8;
-
   private final NodeContext context;
   private final VotingState voting;
   private final EpochFence epochFence;
   private final long maxWaitingBytes;
-  private final BatchWrite singleRecords = new BatchWrite();
-  private final WriteGroup group = new WriteGroup();
+  private final RecordBatch batch = new NativeRecordBatch();
+  private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
   private final ArrayDeque<WaitingWrite> waitingWrites = new ArrayDeque<>();
   private final BitSet sealedIndexes = new BitSet();
-  private final BitSet futureIndexes = new BitSet();
   private final GenerationLog generationLog = new GenerationLog();
   private long waitingBytes;
+
+  /**
+   * What the answer to an applied write needs of its records.
+   *
+   * @param partition that of the first record
+   * @param lateCount the records that have missed a closed cut-off
+   * @param exceptions the body of a vote
+   */
+  record Summary(int partition, int recordCount, int lateCount, ByteBuffer exceptions, boolean isAwaited) {}
+
+  private record Write(Call call, Frame frame, Acknowledgements acknowledgements) {}
 
   private record WaitingWrite(Write write, long deadlineNanos) {}
 
@@ -66,67 +72,17 @@ public final class ReplicaWriter {
 
   /** Handles the frames for which {@link FrameType#isReplication} is true. */
   public void handleWrite(Call call, Frame frame, Acknowledgements acknowledgements) {
-    boolean isFirst = group.isEmpty();
-    if (frame.type() != FrameType.REPLICATE || !group.tryAddWrite(call, frame, acknowledgements)) {
-      drainGroup();
-      var write = new Write(call, frame, acknowledgements, singleRecords);
-      write.indexRecords();
-      write.auditRecords();
-      applyOrQueue(write);
-    } else if (group.isFull()) {
-      drainGroup();
-    } else if (isFirst) {
-      context.scheduler.execute(this::drainGroup);
-    }
+    call.caller().getAudit().observeWrite(frame, batch.wrapRecords(frame.body()));
+    applyOrQueue(new Write(call, frame, acknowledgements));
   }
 
-  private void drainGroup() {
-    if (!group.isEmpty()) {
-      group.drainWrites(this::applyGroup);
-    }
-  }
-
-  /** Applies each run of writes in parallel, or singly if it is short or has an unusual write. */
-  private void applyGroup(List<Write> writes) {
-    for (int start = 0, end; start < writes.size(); start = end) {
-      end = findRunEnd(writes, start);
-      List<Write> run = writes.subList(start, end);
-      if (!tryApplyInParallel(run)) {
-        run.forEach(this::applyOrQueue);
-      }
-    }
-  }
-
-  /** A run ends with the write that fills the open commit, or an eighth of its buffer. */
-  private int findRunEnd(List<Write> writes, int start) {
-    long remainingBytes =
-        Math.min(
-            context.committer.getOpenCommitRemainingBytes(),
-            context.store.getCommitBufferBytes() / RUNS_PER_COMMIT_BUFFER);
-    int end = start;
-    do {
-      remainingBytes -= writes.get(end++).frame().getSize();
-    } while (end < writes.size() && remainingBytes > 0);
-    return end;
-  }
-
-  private boolean tryApplyInParallel(List<Write> run) {
+  /** Returns how many bytes of writes a {@link ParallelReplica} may apply now, at most. */
+  long prepareParallelWrites() {
     sealedIndexes.clear();
-    for (Write write : run) {
-      context.seals.markBlockedWrites(write.getBatch(), sealedIndexes);
-      if (checkWrite(write) != Status.OK || !findFutureTimes(write.getBatch()).isEmpty()) {
-        return false;
-      }
-    }
     updateGenerationLimit();
-    if (!waitingWrites.isEmpty()
-        || !sealedIndexes.isEmpty()
-        || isCommitterBusy()
-        || !context.store.tryWriteInParallel(run.stream().map(Write::records).toList())) {
-      return false;
-    }
-    run.forEach(write -> acknowledgeWrite(write, write.records().getRejectedCount() > 0));
-    return true;
+    return waitingWrites.isEmpty() && voting.isVerified() && !isCommitterBusy()
+        ? context.committer.getOpenCommitRemainingBytes()
+        : 0;
   }
 
   private void applyOrQueue(Write write) {
@@ -140,7 +96,7 @@ public final class ReplicaWriter {
     }
     Frame frame = write.frame();
     long deadlineNanos = context.scheduler.getNanos() + frame.getRemainingNanos();
-    var copy = new Write(write.call(), frame.copy(), write.acknowledgements(), singleRecords);
+    var copy = new Write(write.call(), frame.copy(), write.acknowledgements());
     waitingWrites.add(new WaitingWrite(copy, deadlineNanos));
     waitingBytes += frame.getSize() + WAITING_OVERHEAD_BYTES;
   }
@@ -156,7 +112,7 @@ public final class ReplicaWriter {
       if (context.scheduler.getNanos() - waitingWrites.element().deadlineNanos() >= 0) {
         write.call().replyPaced(Status.OVERLOADED);
       } else {
-        write.indexRecords();
+        batch.wrapRecords(write.frame().body());
         if (!tryApply(write)) {
           scheduleRetry();
           return;
@@ -170,7 +126,7 @@ public final class ReplicaWriter {
   /** Returns the status with which this home rejects the indexed write, or OK. */
   private Status checkWrite(Write write) {
     Frame frame = write.frame();
-    Status status = epochFence.checkBatch(frame.epoch(), frame.requiredEpoch(), write.getBatch());
+    Status status = epochFence.checkBatch(frame.epoch(), frame.requiredEpoch(), batch);
     return status == Status.OK && !voting.isVerified() ? Status.UNAVAILABLE : status;
   }
 
@@ -185,7 +141,6 @@ public final class ReplicaWriter {
       write.call().replyPaced(status);
       return true;
     }
-    RecordBatch batch = write.getBatch();
     FrameType type = write.frame().type();
     if (isCommitterBusy()
         || context.store.admit(batch, getPurpose(type), getConflictRule(type))
@@ -196,60 +151,64 @@ public final class ReplicaWriter {
     context.seals.markBlockedWrites(batch, sealedIndexes);
     context.store.refuseAdmitted(sealedIndexes);
     if (isClientWrite(type)) {
-      refuseFutureTimes(batch);
+      refuseFutureTimes();
     }
     updateGenerationLimit();
-    int exceptionCount =
-        context.store.writeAdmitted(batch, isClientWrite(type), write.records().getResults());
-    acknowledgeWrite(write, exceptionCount > 0);
+    int exceptionCount = context.store.writeAdmitted(batch, isClientWrite(type), results);
+    context.seals.removeEndedSeals(batch);
+    generationLog.logResets(batch, results);
+    Summary summary = summarizeWrite(write.frame(), batch, results, exceptionCount > 0);
+    acknowledgeWrite(write.call(), write.acknowledgements(), summary);
     return true;
   }
 
+  /** Changes no protocol state, so the threads of a {@link ParallelReplica} call it too. */
+  Summary summarizeWrite(
+      Frame frame, RecordBatch records, WriteResult[] recordResults, boolean mayHaveExceptions) {
+    FrameType type = frame.type();
+    return new Summary(
+        records.getPartition(0),
+        records.getCount(),
+        records.hasTrailer() && isClientWrite(type) ? countLateWrites(records, recordResults) : 0,
+        mayHaveExceptions
+            ? encodeExceptions(records, recordResults, isClientWrite(type))
+            : Frame.EMPTY_BODY,
+        frame.status() == Status.AWAITED);
+  }
+
   /** Records an applied write, and answers it after its commit. */
-  private void acknowledgeWrite(Write write, boolean hasExceptions) {
-    RecordBatch batch = write.getBatch();
-    WriteResult[] results = write.records().getResults();
-    context.seals.removeEndedSeals(batch);
-    generationLog.logResets(batch, results);
-    context.statistics.replicaWriteCount += batch.getCount();
-    if (batch.hasTrailer() && isClientWrite(write.frame().type())) {
-      countLateWrites(batch, results);
-    }
-    ReplicaSet set = context.currentRing.getReplicaSet(batch.getPartition(0));
-    context.copyCounts.recordCopies(set, batch.getCount());
+  void acknowledgeWrite(Call call, Acknowledgements acknowledgements, Summary summary) {
+    context.statistics.replicaWriteCount += summary.recordCount();
+    context.statistics.lateCutoffWriteCount += summary.lateCount();
+    ReplicaSet set = context.currentRing.getReplicaSet(summary.partition());
+    context.copyCounts.recordCopies(set, summary.recordCount());
     // A duplicate or superseded record waits too: the stored version may not be durable yet.
     // A reply without a vote renews credit, so it too waits for the disk.
-    ByteBuffer exceptions = null;
-    if (voting.tryVote(set)) {
-      exceptions =
-          hasExceptions
-              ? encodeExceptions(batch, results, isClientWrite(write.frame().type()))
-              : Frame.EMPTY_BODY;
-    }
-    write
-        .acknowledgements()
-        .add(context.committer, write.call(), context.store.getPendingCommit(), exceptions);
-    if (write.frame().status() == Status.AWAITED) {
-      context.committer.recordAwaitedWrite(write.call().caller());
+    ByteBuffer exceptions = voting.tryVote(set) ? summary.exceptions() : null;
+    acknowledgements.add(context.committer, call, context.store.getPendingCommit(), exceptions);
+    if (summary.isAwaited()) {
+      context.committer.recordAwaitedWrite(call.caller());
     }
     context.committer.requestCommit();
   }
 
-  private void countLateWrites(RecordBatch batch, WriteResult[] results) {
+  private int countLateWrites(RecordBatch records, WriteResult[] recordResults) {
     Ring ring = context.currentRing.getRing();
     long closedTime = ring == null ? 0 : ring.getCutoffs().findLatestClosedTime();
-    for (int index = 0; closedTime > 0 && index < batch.getCount(); index++) {
-      long time = WriterTimes.getTime(batch.getBuffer(), batch.getOffset(index));
+    int lateCount = 0;
+    for (int index = 0; closedTime > 0 && index < records.getCount(); index++) {
+      long time = WriterTimes.getTime(records.getBuffer(), records.getOffset(index));
       if (time != WriterTimes.NONE
           && time <= closedTime
-          && results[index] != WriteResult.DUPLICATE) {
-        context.statistics.lateCutoffWriteCount++;
+          && recordResults[index] != WriteResult.DUPLICATE) {
+        lateCount++;
       }
     }
+    return lateCount;
   }
 
   /** Such a time, from a client whose clock is wrong, would block cut-offs until it has passed. */
-  private void refuseFutureTimes(RecordBatch batch) {
+  private void refuseFutureTimes() {
     BitSet indexes = findFutureTimes(batch);
     for (int index = -1; (index = indexes.nextSetBit(index + 1)) >= 0; ) {
       generationLog.logRefusedTime(
@@ -258,18 +217,18 @@ public final class ReplicaWriter {
     context.store.refuseAdmitted(indexes);
   }
 
-  /** Returns the indexes of the records whose time is ahead. They are valid until the next call. */
-  private BitSet findFutureTimes(RecordBatch batch) {
-    futureIndexes.clear();
-    if (batch.hasTrailer()) {
+  /** Returns the indexes of the records whose time is ahead. It changes no state. */
+  BitSet findFutureTimes(RecordBatch records) {
+    var indexes = new BitSet(0);
+    if (records.hasTrailer()) {
       long unixMillis = context.clocks.getUnixMillis();
-      for (int index = 0; index < batch.getCount(); index++) {
-        if (WriterTimes.isAheadOfHome(batch.getBuffer(), batch.getOffset(index), unixMillis)) {
-          futureIndexes.set(index);
+      for (int index = 0; index < records.getCount(); index++) {
+        if (WriterTimes.isAheadOfHome(records.getBuffer(), records.getOffset(index), unixMillis)) {
+          indexes.set(index);
         }
       }
     }
-    return futureIndexes;
+    return indexes;
   }
 
   private void updateGenerationLimit() {
@@ -303,10 +262,10 @@ public final class ReplicaWriter {
 
   /** See {@link io.lumen.quorum.WriteRound}. */
   private ByteBuffer encodeExceptions(
-      RecordBatch batch, WriteResult[] results, boolean isClientWrite) {
+      RecordBatch records, WriteResult[] recordResults, boolean isClientWrite) {
     var sink = new ByteSink();
-    for (int index = 0; index < batch.getCount(); index++) {
-      WriteResult result = results[index];
+    for (int index = 0; index < records.getCount(); index++) {
+      WriteResult result = recordResults[index];
       if (result == WriteResult.APPLIED) {
         continue;
       }
@@ -322,7 +281,7 @@ public final class ReplicaWriter {
       }
       if (!isUndecided && result == WriteResult.GENERATION_ABOVE_LIMIT) {
         generationLog.logRefusedGeneration(
-            batch.getBuffer(), batch.getOffset(index), context.scheduler.getUnixMillis());
+            records.getBuffer(), records.getOffset(index), context.scheduler.getUnixMillis());
       }
     }
     return sink.toBuffer();

@@ -17,7 +17,8 @@ public interface ApplyHook {
 
   /**
    * Receives record {@code index} of {@code batch} and the stored record of its key, which are
-   * valid only during the call. It may log records and change other tables, but not this one.
+   * valid only during the call. It may run on any thread, one call at a time, while other
+   * partitions change, and so must not access the store.
    *
    * @param receiveTime the argument of {@link io.lumen.protocol.Records#stampArrival} for a
    *     client's write, or 0 for a copy, which keeps its time

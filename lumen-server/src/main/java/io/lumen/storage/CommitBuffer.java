@@ -1,15 +1,12 @@
 package io.lumen.storage;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.zip.CRC32C;
 import org.agrona.BufferUtil;
 
@@ -46,14 +43,37 @@ final class CommitBuffer {
   }
 
   /**
-   * Appends the records {@code [start, end)} of the batch with one copy, and returns the highest of
-   * their stored times.
+   * Appends the records of the batch that are not in {@code skippedIndexes}, and returns the highest
+   * of their stored times, or 0.
    */
-  long appendRecords(RecordBatch batch, int start, int end, int receiveTime) {
-    int length = batch.getOffset(end) - batch.getOffset(start);
+  long appendRecords(RecordBatch batch, BitSet skippedIndexes, int receiveTime) {
+    int length = countBytes(batch, skippedIndexes);
     int targetOffset = ensureCapacity(length);
-    long highestTime = copyRecords(batch, start, end, receiveTime, targetOffset);
+    long highestTime = copyRuns(batch, skippedIndexes, receiveTime, targetOffset);
     addToPayload(targetOffset, length);
+    return highestTime;
+  }
+
+  private static int countBytes(RecordBatch batch, BitSet skippedIndexes) {
+    int length = batch.getByteCount();
+    for (int index = -1; (index = skippedIndexes.nextSetBit(index + 1)) >= 0; ) {
+      length -= batch.getSize(index);
+    }
+    return length;
+  }
+
+  /** Makes one copy for each run between two skipped records, and returns the highest time. */
+  private long copyRuns(
+      RecordBatch batch, BitSet skippedIndexes, int receiveTime, int targetOffset) {
+    long highestTime = 0;
+    int offset = targetOffset;
+    for (int start = skippedIndexes.nextClearBit(0); start < batch.getCount(); ) {
+      int skippedIndex = skippedIndexes.nextSetBit(start);
+      int end = skippedIndex < 0 ? batch.getCount() : skippedIndex;
+      highestTime = Math.max(highestTime, copyRecords(batch, start, end, receiveTime, offset));
+      offset += batch.getOffset(end) - batch.getOffset(start);
+      start = skippedIndexes.nextClearBit(end);
+    }
     return highestTime;
   }
 
@@ -117,55 +137,61 @@ final class CommitBuffer {
     return new ConcurrentAppend(ensureCapacity(maxBytes));
   }
 
-  /** Each call reserves the next range of the buffer, and fills and checksums it without a lock. */
+  /** Divides the free part of the buffer into ranges, which their threads fill without a lock. */
   final class ConcurrentAppend {
-    private record Range(int offset, int length, int checksum) {}
-
-    private final AtomicInteger endOffset;
-    private final LongAccumulator highestTime = new LongAccumulator(Math::max, 0);
-    private final Queue<Range> ranges =
-        new PriorityBlockingQueue<>(1, Comparator.comparingInt(Range::offset));
+    private final List<Range> ranges = new ArrayList<>();
+    private int endOffset;
 
     private ConcurrentAppend(int startOffset) {
-      endOffset = new AtomicInteger(startOffset);
+      endOffset = startOffset;
     }
 
-    /** Appends the records of the batch that are not in {@code skippedIndexes}. Thread-safe. */
-    void appendRecords(RecordBatch batch, BitSet skippedIndexes, int receiveTime) {
-      int length = batch.getByteCount();
-      for (int index = -1; (index = skippedIndexes.nextSetBit(index + 1)) >= 0; ) {
-        length -= batch.getOffset(index + 1) - batch.getOffset(index);
-      }
-      int rangeOffset = endOffset.getAndAdd(length);
-      int offset = rangeOffset;
-      for (int start = skippedIndexes.nextClearBit(0); start < batch.getCount(); ) {
-        int skippedIndex = skippedIndexes.nextSetBit(start);
-        int end = skippedIndex < 0 ? batch.getCount() : skippedIndex;
-        highestTime.accumulate(copyRecords(batch, start, end, receiveTime, offset));
-        offset += batch.getOffset(end) - batch.getOffset(start);
-        start = skippedIndexes.nextClearBit(end);
-      }
-      var rangeChecksum = new CRC32C();
-      rangeChecksum.update(buffer.slice(rangeOffset, length));
-      ranges.add(new Range(rangeOffset, length, (int) rangeChecksum.getValue()));
+    /** Returns the next {@code length} bytes, which the caller must fill. Calls must not overlap. */
+    Range reserveRange(int length) {
+      ranges.add(new Range(endOffset));
+      endOffset += length;
+      return ranges.getLast();
     }
 
     /** Returns the highest stored time of the appended records, or 0. */
     long getHighestTime() {
-      return highestTime.get();
+      return ranges.stream().mapToLong(range -> range.highestTime).max().orElse(0);
     }
 
     /** Adds the ranges to the payload, after every thread has ended, and returns their size. */
     int finishAppend() {
       int previousBytes = payloadBytes;
       prefixChecksum = getPayloadChecksum();
-      for (Range range; (range = ranges.poll()) != null; payloadBytes += range.length()) {
+      for (Range range : ranges) {
         prefixChecksum =
-            Crc32cMath.combineChecksums(prefixChecksum, range.checksum(), range.length());
+            Crc32cMath.combineChecksums(
+                prefixChecksum, (int) range.rangeChecksum.getValue(), range.length);
+        payloadBytes += range.length;
       }
       prefixBytes = payloadBytes;
       checksum.reset();
       return payloadBytes - previousBytes;
+    }
+  }
+
+  /** One thread's part of a {@link ConcurrentAppend}. */
+  final class Range {
+    private final int offset;
+    private final CRC32C rangeChecksum = new CRC32C();
+    private int length;
+    private long highestTime;
+
+    private Range(int offset) {
+      this.offset = offset;
+    }
+
+    /** As {@link CommitBuffer#appendRecords}. */
+    void appendRecords(RecordBatch batch, BitSet skippedIndexes, int receiveTime) {
+      int addedBytes = countBytes(batch, skippedIndexes);
+      highestTime =
+          Math.max(highestTime, copyRuns(batch, skippedIndexes, receiveTime, offset + length));
+      rangeChecksum.update(buffer.slice(offset + length, addedBytes));
+      length += addedBytes;
     }
   }
 

@@ -21,15 +21,7 @@ final class GatheredBatch extends RecordBatch {
     return gatheredCount == FastPath.KEY_COUNT || gatheredBytes >= MAX_BYTES;
   }
 
-  /** Copies record {@code index} of {@code source}, and returns its index in this batch. */
-  int addRecord(RecordBatch source, int index) {
-    int offset = source.getOffset(index);
-    int size = source.getOffset(index + 1) - offset;
-    return addRecord(
-        source.getBuffer(), offset, size, source.getPartition(index), source.getKeyHash(index));
-  }
-
-  /** The same for the record at {@code offset}. */
+  /** Copies the record at {@code offset}, and returns its index in this batch. */
   int addRecord(ByteBuffer source, int offset, int size, int partition, long keyHash) {
     records.put(gatheredBytes, source, offset, size);
     gatheredBytes += size;

@@ -54,6 +54,9 @@ final class LogCleaner {
   /** The size of the open commit after the last step. */
   private int steppedBytes;
 
+  /** The written bytes, of any commit, for which {@link #runDeferredSteps} has made no step yet. */
+  private int deferredBytes;
+
   /** A checkpoint's position, before which the log has damaged commits. */
   private long damageEnd;
 
@@ -180,14 +183,21 @@ final class LogCleaner {
     }
   }
 
-  /** The same for the records of many frames, which get as many steps as they would singly. */
-  void onGroupAppended() {
-    int writtenBytes = log.getOpenBuffer().getPayloadBytes() - steppedBytes;
-    int stepCount = log.isDiskFull() ? 0 : writtenBytes / STEP_INTERVAL_BYTES;
-    for (int step = 0; step < stepCount; step++) {
-      runStep(writtenBytes / stepCount);
-      steppedBytes = log.getOpenBuffer().getPayloadBytes();
+  /** Reports that records joined the open commit, and leaves their steps to a later call. */
+  void deferSteps(int writtenBytes) {
+    steppedBytes += writtenBytes;
+    deferredBytes += writtenBytes;
+  }
+
+  /** Makes as many steps as the deferred records would have caused singly. */
+  void runDeferredSteps() {
+    int previousBytes = log.getOpenBuffer().getPayloadBytes();
+    for (; deferredBytes >= STEP_INTERVAL_BYTES; deferredBytes -= STEP_INTERVAL_BYTES) {
+      if (!log.isDiskFull()) {
+        runStep(STEP_INTERVAL_BYTES);
+      }
     }
+    steppedBytes += log.getOpenBuffer().getPayloadBytes() - previousBytes;
   }
 
   /** Adds the last copies to the open commit, and returns the start position that it may carry. */

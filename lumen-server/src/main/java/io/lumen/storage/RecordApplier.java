@@ -1,5 +1,6 @@
 package io.lumen.storage;
 
+import java.util.BitSet;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Generations;
 import io.lumen.protocol.RecordBatch;
@@ -20,6 +21,7 @@ final class RecordApplier {
   private final RecordTable table;
   private final CommitLog log;
   private final IntConsumer deleteListener;
+  private final BitSet unstoredIndexes = new BitSet();
   private @Nullable ApplyHook hook;
   private long generationLimit = Generations.MAX;
   private boolean isCopying;
@@ -41,7 +43,11 @@ final class RecordApplier {
     return hook;
   }
 
-  /** Counts records that a {@link ParallelApplier} has logged. */
+  IntConsumer getDeleteListener() {
+    return deleteListener;
+  }
+
+  /** Counts records that a {@link ParallelAccess} has logged. */
   void addAppliedBytes(int byteCount) {
     appliedBytes += byteCount;
   }
@@ -53,6 +59,15 @@ final class RecordApplier {
 
   void setGenerationLimit(long generation) {
     generationLimit = generation;
+  }
+
+  long getGenerationLimit() {
+    return generationLimit;
+  }
+
+  /** Returns the records of the latest batch that the table has not taken. */
+  BitSet getUnstoredIndexes() {
+    return unstoredIndexes;
   }
 
   long getAppliedBytes() {
@@ -71,11 +86,23 @@ final class RecordApplier {
    *     RecordTable#KEEP_RECEIVE_TIME} for copies, which {@code rule} ranks
    */
   int applyBatch(RecordBatch batch, int receiveTime, ConflictRule rule, WriteResult[] results) {
+    int rejectedCount = storeBatch(batch, receiveTime, rule, results);
+    CommitBuffer buffer = log.getOpenBuffer();
+    int previousBytes = buffer.getPayloadBytes();
+    highestTimeOfBatch = buffer.appendRecords(batch, unstoredIndexes, receiveTime);
+    appliedBytes += buffer.getPayloadBytes() - previousBytes;
+    if (hook != null) {
+      hook.onBatchLogged();
+    }
+    return rejectedCount;
+  }
+
+  /** As {@link #applyBatch}, but the caller logs the records; see {@link #getUnstoredIndexes}. */
+  int storeBatch(RecordBatch batch, int receiveTime, ConflictRule rule, WriteResult[] results) {
     long commit = log.getOpenCommit();
     int count = batch.getCount();
     int rejectedCount = 0;
-    int runStart = 0;
-    highestTimeOfBatch = 0;
+    unstoredIndexes.clear();
     for (int i = 0; i < count; i++) {
       for (int end = table.overwrite(batch, i, commit, receiveTime, hook); i < end; i++) {
         if (results[i] != WriteResult.APPLIED) { // Skips the garbage collector's write barrier.
@@ -88,16 +115,11 @@ final class RecordApplier {
       if (hook != null && table.tryOverwriteWithHook(batch, i, commit, receiveTime, hook)) {
         results[i] = WriteResult.APPLIED;
       } else if (!applyRecord(batch, i, receiveTime, rule, results)) {
-        appendRun(batch, runStart, i, receiveTime);
-        runStart = i + 1;
+        unstoredIndexes.set(i);
       }
       if (results[i] != WriteResult.APPLIED && results[i] != WriteResult.DUPLICATE) {
         rejectedCount++;
       }
-    }
-    appendRun(batch, runStart, count, receiveTime);
-    if (hook != null) {
-      hook.onBatchLogged();
     }
     return rejectedCount;
   }
@@ -179,14 +201,5 @@ final class RecordApplier {
           : WriteResult.SUPERSEDED;
     }
     return table.isDuplicate(batch, i, entry) ? WriteResult.DUPLICATE : WriteResult.CONFLICT;
-  }
-
-  /** Logs the records {@code [start, end)} of the batch with one copy. */
-  private void appendRun(RecordBatch batch, int start, int end, int receiveTime) {
-    if (start < end) {
-      long highestTime = log.getOpenBuffer().appendRecords(batch, start, end, receiveTime);
-      highestTimeOfBatch = Math.max(highestTimeOfBatch, highestTime);
-      appliedBytes += batch.getOffset(end) - batch.getOffset(start);
-    }
   }
 }

@@ -57,7 +57,7 @@ public final class RecordStore implements AutoCloseable {
   private final LogScrubber scrubber;
   private final LateMove lateMove;
   private final RecordApplier applier;
-  private final @Nullable ParallelApplier parallelApplier;
+  private final ParallelAccess parallelAccess;
   private boolean isClosed;
 
   private RecordStore(
@@ -105,14 +105,13 @@ public final class RecordStore implements AutoCloseable {
         new KeySpaces(disk, tables, allocator, log, cleaner, eraser, reclaimer, memoryLimitBytes);
     highestTime = new HighestTime(intervals, metadata, log, eventLoop, getLossReason() == null);
     applier = new RecordApplier(table, log, this::recordDelete);
-    parallelApplier =
-        workers.getWorkerCount() == 0
-            ? null
-            : new ParallelApplier(table, allocator, log, applier, highestTime, workers);
     admission =
         new Admission(
             table, allocator, compactor, log, memoryLimitBytes, config.commitBufferBytes());
     liveTraffic = new LiveTraffic(eventLoop::getNanos);
+    parallelAccess =
+        new ParallelAccess(
+            table, allocator, log, applier, admission, cleaner, highestTime, liveTraffic, eventLoop);
     scrubber =
         new LogScrubber(
             disk, config, eventLoop, directory, segments, log, cleaner, createBackgroundBudget());
@@ -135,7 +134,7 @@ public final class RecordStore implements AutoCloseable {
     return open(disk, config, nodeName, rack, random, eventLoop, WorkerThreads.NONE);
   }
 
-  /** The same, with {@code workers} for the replay and for {@link #tryWriteInParallel}. */
+  /** The same, with {@code workers} for the replay. */
   public static RecordStore open(
       Disk disk,
       StorageConfig config,
@@ -387,24 +386,8 @@ public final class RecordStore implements AutoCloseable {
     return rejectedCount;
   }
 
-  /**
-   * Like {@link #write} for each of several client writes in turn, but on several threads. Returns
-   * false and writes nothing if they are too few for that, or might not all be admitted.
-   */
-  public boolean tryWriteInParallel(List<BatchWrite> writes) {
-    int recordCount = writes.stream().mapToInt(write -> write.getBatch().getCount()).sum();
-    int byteCount = writes.stream().mapToInt(write -> write.getBatch().getByteCount()).sum();
-    if (parallelApplier == null
-        || !parallelApplier.isWorthwhile(recordCount)
-        || !admission.fitsAsNewKeys(recordCount, byteCount, Admission.Purpose.WRITE)
-        || admitOverwrites(byteCount, Admission.Purpose.WRITE) != Admission.Verdict.ADMITTED) {
-      return false;
-    }
-    int receiveTime = Records.encodeReceiveTime(eventLoop.getUnixMillis());
-    parallelApplier.applyGroup(writes, recordCount, byteCount, receiveTime);
-    cleaner.onGroupAppended();
-    liveTraffic.recordRequest(byteCount);
-    return true;
+  public ParallelAccess getParallelAccess() {
+    return parallelAccess;
   }
 
   /** Visits the stored version of each key, in the order of the batch. */
@@ -415,15 +398,7 @@ public final class RecordStore implements AutoCloseable {
 
   /** Like {@link #lookUp}, without counting as live traffic. */
   public void lookUpInBackground(RecordBatch keys, LookupVisitor visitor) {
-    for (int i = 0; i < keys.getCount(); i++) {
-      long entry = table.findNextEntry(keys, i);
-      if (entry == Entries.NONE) {
-        visitor.visit(i, null, 0, 0);
-      } else {
-        long commit = Entries.getRequiredCommit(entry, log.getOpenCommit());
-        visitor.visit(i, table.getBuffer(entry), RecordTable.getOffset(entry), commit);
-      }
-    }
+    table.lookUp(keys, log.getOpenCommit(), visitor);
   }
 
   /** Returns the XOR of a hash of each version in the interval, durable or not. */

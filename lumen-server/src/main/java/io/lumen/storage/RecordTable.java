@@ -162,6 +162,19 @@ final class RecordTable {
     return SlabAllocator.getOffset(Entries.getAddress(entry));
   }
 
+  /** See {@link RecordStore#lookUp}. */
+  void lookUp(RecordBatch keys, long openCommit, LookupVisitor visitor) {
+    for (int i = 0; i < keys.getCount(); i++) {
+      long entry = findNextEntry(keys, i);
+      if (entry == Entries.NONE) {
+        visitor.visit(i, null, 0, 0);
+      } else {
+        long commit = Entries.getRequiredCommit(entry, openCommit);
+        visitor.visit(i, getBuffer(entry), getOffset(entry), commit);
+      }
+    }
+  }
+
   /** Like {@link #findEntry}, but faster for all keys of a batch in turn. */
   long findNextEntry(RecordBatch keys, int i) {
     if (fastPath != null) {

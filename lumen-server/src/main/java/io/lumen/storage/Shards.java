@@ -9,6 +9,11 @@ final class Shards {
 
   private Shards() {}
 
+  /** {@code shardCount} is a power of two. */
+  static int getShard(int partition, int shardCount) {
+    return (partition >>> PARTITION_RUN_BITS) & (shardCount - 1);
+  }
+
   /**
    * Writes the indexes of the shard's records to {@code indexes}, and returns their number. {@code
    * shardCount} is a power of two. A branch on the shard would often be mispredicted.
@@ -17,8 +22,7 @@ final class Shards {
     int selectedCount = 0;
     for (int index = 0, count = batch.getCount(); index < count; index++) {
       indexes[selectedCount] = index;
-      int difference =
-          ((batch.getPartition(index) >>> PARTITION_RUN_BITS) ^ shard) & (shardCount - 1);
+      int difference = getShard(batch.getPartition(index), shardCount) ^ shard;
       selectedCount += (difference - 1) >>> (Integer.SIZE - 1);
     }
     return selectedCount;

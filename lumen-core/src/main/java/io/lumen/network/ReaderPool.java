@@ -1,0 +1,230 @@
+package io.lumen.network;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads of a {@link ParallelStage}: an event loop and its workers. Each one reads, decrypts
+ * and processes a group of frames by itself, so that no record moves between caches. The workers
+ * start with the first phase, and sleep while there is no input for them.
+ *
+ * <p>Invariant: an input returns to the queue only after its frames have a ticket, so the frames of
+ * one connection keep their order.
+ */
+public final class ReaderPool {
+  /** A group of this size stays in the L2 cache until its records are in the table and the log. */
+  private static final int GROUP_BYTES = Integer.getInteger("GB", 256) << 10;
+
+  /** Smaller groups would cost more for each record than they gain at the end of a phase. */
+  private static final int MIN_GROUP_BYTES = 64 << 10;
+
+  private static final int MIN_READ_BYTES = 16 << 10;
+
+  /** Less input than this does not repay the wake-up of another worker. */
+  private static final int MIN_BYTES_PER_THREAD = 128 << 10;
+
+  /** All threads aim to end after this time, because commits and timers wait for the phase. */
+  private static final long MAX_PHASE_NANOS = TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("PH", 2000));
+
+  private final int threadCount;
+  private final int maxPhaseBytes;
+  private final List<Reader> readers = new ArrayList<>();
+  private final LongAdder workerNanos = new LongAdder();
+  private volatile boolean isStopped;
+
+  // The monitor of this object guards the further fields.
+  private final ArrayDeque<SocketInput> queue = new ArrayDeque<>();
+
+  /** The one that has worked last comes first, because its caches are warm. */
+  private final ArrayDeque<Reader> idleReaders = new ArrayDeque<>();
+
+  private int busyCount;
+  private int maxReadBytes;
+  private int remainingBytes;
+  private long deadlineNanos;
+
+  /** A phase reads about {@code maxPhaseBytes} at most. */
+  public ReaderPool(int workerCount, int maxPhaseBytes) {
+    threadCount = workerCount + 1;
+    this.maxPhaseBytes = maxPhaseBytes;
+  }
+
+  /** Returns the number of workers, plus one for the event loop. */
+  int getThreadCount() {
+    return threadCount;
+  }
+
+  /** Returns the time that all workers together have spent on groups. */
+  public long getWorkerNanos() {
+    return workerNanos.sum();
+  }
+
+  /** Runs the flushes, and returns when the frames of all inputs are processed. */
+  void readInputs(ParallelStage stage, List<SocketInput> inputs, DeferredFlushes flushes) {
+    if (readers.isEmpty()) {
+      startWorkers(stage);
+    }
+    long expectedBytes = inputs.stream().mapToLong(SocketInput::getPreviousPhaseBytes).sum();
+    int workerCount = (int) Math.min(inputs.size(), expectedBytes / MIN_BYTES_PER_THREAD);
+    synchronized (this) {
+      queue.addAll(inputs);
+      maxReadBytes = Math.max(MIN_READ_BYTES, maxPhaseBytes / inputs.size());
+      remainingBytes = maxPhaseBytes;
+      deadlineNanos = System.nanoTime() + MAX_PHASE_NANOS;
+    }
+    wakeReaders(workerCount);
+    stage.releaseGroups();
+    flushes.flushChannels();
+    Reader loop = readers.get(0);
+    for (loop.processGroups(); !tryEndPhase(loop); loop.processGroups()) {
+      LockSupport.park(this);
+    }
+  }
+
+  private void startWorkers(ParallelStage stage) {
+    ThreadFactory factory = new DefaultThreadFactory("lumen-worker", true);
+    for (int index = 0; index < threadCount; index++) {
+      readers.add(new Reader(stage, index, factory));
+    }
+    readers.subList(1, threadCount).forEach(reader -> reader.thread.start());
+  }
+
+  void stopWorkers() {
+    isStopped = true;
+    readers.forEach(reader -> LockSupport.unpark(reader.thread));
+  }
+
+  private void wakeReaders(int count) {
+    for (Reader reader; count > 0 && (reader = pollIdleReader()) != null; count--) {
+      LockSupport.unpark(reader.thread);
+    }
+  }
+
+  private synchronized @Nullable Reader pollIdleReader() {
+    return queue.isEmpty() ? null : idleReaders.poll();
+  }
+
+  private synchronized boolean tryEndPhase(Reader loop) {
+    boolean hasEnded = busyCount == 0 && queue.isEmpty();
+    if (hasEnded) {
+      idleReaders.remove(loop);
+    }
+    return hasEnded;
+  }
+
+  /** Returns the first input of the reader's next group, or registers it as idle. */
+  private synchronized @Nullable SocketInput startGroup(Reader reader) {
+    SocketInput input = pollInput();
+    idleReaders.remove(reader);
+    if (input == null) {
+      idleReaders.push(reader);
+    } else {
+      busyCount++;
+    }
+    return input;
+  }
+
+  /** Every input is read once, or those at the end of each poll could starve. */
+  private synchronized @Nullable SocketInput pollInput() {
+    if (remainingBytes <= 0 || deadlineNanos - System.nanoTime() < MAX_PHASE_NANOS / 16) {
+      queue.removeIf(input -> input.getPhaseBytes() > 0);
+    }
+    return queue.poll();
+  }
+
+  /** Inputs with priority are read first, until they have taken half of the phase's limit. */
+  private synchronized void returnInputs(List<SocketInput> inputs, int readBytes) {
+    remainingBytes -= readBytes;
+    for (SocketInput input : inputs) {
+      if (input.hasPriority() && input.getPhaseBytes() < maxPhaseBytes / 2) {
+        queue.addFirst(input);
+      } else {
+        queue.addLast(input);
+      }
+    }
+  }
+
+  /** Returns whether the phase has no more work. */
+  private synchronized boolean endGroup() {
+    return --busyCount == 0;
+  }
+
+  /** The state of one thread. Index 0 is the event loop. */
+  private final class Reader {
+    final Thread thread;
+    private final ParallelStage stage;
+    private final int index;
+    private final List<SocketInput> backloggedInputs = new ArrayList<>();
+    private final ByteBuffer ciphertext = ByteBuffer.allocateDirect(SocketInput.READ_BYTES);
+    private final ByteBuffer frames =
+        ByteBuffer.allocateDirect(GROUP_BYTES + SocketInput.RESERVE_BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN);
+
+    /** A moving average over this thread's groups. */
+    private double nanosPerByte = 1;
+
+    Reader(ParallelStage stage, int index, ThreadFactory factory) {
+      this.stage = stage;
+      this.index = index;
+      thread = index == 0 ? Thread.currentThread() : factory.newThread(this::runWorker);
+    }
+
+    private void runWorker() {
+      while (!isStopped) {
+        long startNanos = System.nanoTime();
+        processGroups();
+        workerNanos.add(System.nanoTime() - startNanos);
+        LockSupport.park(this);
+      }
+    }
+
+    /** Returns when the queue is empty. */
+    void processGroups() {
+      for (SocketInput input; (input = startGroup(this)) != null; ) {
+        long startNanos = System.nanoTime();
+        long fittingBytes = (long) ((double) (deadlineNanos - startNanos) / nanosPerByte);
+        int groupBytes = (int) Math.max(MIN_GROUP_BYTES, Math.min(fittingBytes, GROUP_BYTES));
+        int readBytes = readGroup(input, groupBytes);
+        stage.takeTicket(index);
+        returnInputs(backloggedInputs, readBytes);
+        backloggedInputs.clear();
+        wakeReaders(1);
+        stage.processGroup(index);
+        if (readBytes >= MIN_GROUP_BYTES / 2) {
+          nanosPerByte += ((double) (System.nanoTime() - startNanos) / readBytes - nanosPerByte) / 8;
+        }
+        if (endGroup() && index > 0) {
+          LockSupport.unpark(readers.get(0).thread);
+        }
+      }
+    }
+
+    /** Reads inputs until the group is full or the queue empty, and returns the bytes read. */
+    private int readGroup(SocketInput firstInput, int groupBytes) {
+      frames.clear();
+      int readBytes = 0;
+      for (SocketInput input = firstInput; input != null; ) {
+        int maxBytes = Math.min(maxReadBytes, groupBytes - Math.max(readBytes, frames.position()));
+        readBytes -= input.getPhaseBytes();
+        if (input.readFrames(frames, ciphertext, maxBytes, index)) {
+          backloggedInputs.add(input);
+        }
+        readBytes += input.getPhaseBytes();
+        boolean isFull =
+            Math.max(readBytes, frames.position()) > groupBytes * 3 / 4
+                || stage.isGroupFull(index);
+        input = isFull ? null : pollInput();
+      }
+      return readBytes;
+    }
+  }
+}
