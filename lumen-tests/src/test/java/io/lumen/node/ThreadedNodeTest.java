@@ -1,5 +1,7 @@
 package io.lumen.node;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -12,7 +14,6 @@ import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.cluster.FreePorts;
 import io.lumen.network.Address;
-import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
@@ -102,8 +103,8 @@ class ThreadedNodeTest {
               config,
               listener,
               directory.resolve(name),
-              new WorkerThreads(3),
-              this::startTurn,
+              3,
+              _ -> this::startTurn,
               false));
     }
   }
@@ -152,6 +153,40 @@ class ThreadedNodeTest {
                 assertThat(reading.value())
                     .isEqualTo(createReading(keyNumber, lastSequence).value());
               });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60_000})
+  void readsAtLeastEachAcknowledgedWriteWhileKeysAreOverwritten(int paddingBytes) {
+    List<byte[]> keys =
+        IntStream.range(0, 2000).mapToObj(number -> createReading(number, 0).key()).toList();
+    try (var client = LumenClient.connect(options)) {
+      // A few large records overflow the lookup buffers of the threads.
+      List<Reading> padded =
+          IntStream.range(0, 25)
+              .mapToObj(number -> new Reading("large-" + number, 1, new byte[paddingBytes]))
+              .toList();
+      client.putAll(padded);
+      client.putAll(IntStream.range(0, KEY_COUNT).mapToObj(it -> createReading(it, 1)).toList());
+      for (int sequence = 1; sequence <= 10; sequence++) {
+        int nextSequence = sequence + 1;
+        CompletableFuture<List<Outcome>> outcomes =
+            client.putAllAsync(
+                IntStream.range(0, 2000).mapToObj(it -> createReading(it, nextSequence)).toList());
+
+        List<Optional<Reading>> readings = client.getAll(keys);
+
+        for (int number = 0; number < keys.size(); number++) {
+          Reading reading = readings.get(number).orElseThrow();
+          assertThat(reading.sequence()).isBetween((long) sequence, (long) nextSequence);
+          assertThat(reading.value()).isEqualTo(createReading(number, reading.sequence()).value());
+        }
+        assertThat(client.getAll(padded.stream().map(Reading::key).toList()))
+            .allMatch(reading -> reading.orElseThrow().value().length == paddingBytes);
+        assertThat(client.get("absent")).isEmpty();
+        assertThat(outcomes.join()).containsOnly(Outcome.SAVED);
+      }
     }
   }
 

@@ -1,17 +1,18 @@
 package io.lumen.network;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.lumen.access.AccessControl;
 import io.lumen.access.Port;
-import io.lumen.client.RecordList;
 import io.lumen.cluster.FreePorts;
 import io.lumen.credentials.CredentialsWriter;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
-import io.lumen.protocol.RecordBatch;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.Role;
 import io.lumen.protocol.Status;
 import io.lumen.security.CredentialFiles;
@@ -52,8 +53,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * thread may have failed, and the server must have released every buffer.
  */
 @Timeout(120)
-class ReadAheadHandlerTest {
-  private static final int MAX_TURN_BYTES = 1 << 20;
+class ParallelInputHandlerTest {
+  private static final int MAX_PHASE_BYTES = 1 << 20;
   private static final int MAX_BODY_BYTES = 40_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -62,16 +63,17 @@ class ReadAheadHandlerTest {
   private volatile BooleanSupplier isSaturated = () -> true;
   private volatile boolean isEchoing;
 
+  /** Whether the frames that the stage does not take may be overtaken. */
+  private volatile boolean isOvertaking;
+
+  private volatile LongFunction<Frame> frameFactory = id -> createFrame(id, MAX_BODY_BYTES);
+
   /** The server closes each connection at the frame with this request ID. */
   private volatile long lastRequestId = Long.MAX_VALUE;
 
   private final EventLoop serverLoop =
       NettyNetwork.startNodeEventLoop(
-          "server",
-          new WorkerThreads(3),
-          () -> isSaturated.getAsBoolean(),
-          MAX_TURN_BYTES,
-          RecordBatch::new);
+          "server", new ReaderPool(3, MAX_PHASE_BYTES), () -> isSaturated.getAsBoolean());
   private final EventLoop handshakeLoop = NettyNetwork.startEventLoop("handshake");
   private final EventLoop clientLoop = NettyNetwork.startEventLoop("client");
   private final Address address = new Address("127.0.0.1", FreePorts.reserve(1));
@@ -79,8 +81,9 @@ class ReadAheadHandlerTest {
   private final Queue<String> violations = new ConcurrentLinkedQueue<>();
   private final Queue<Channel> serverChannels = new ConcurrentLinkedQueue<>();
   private final Queue<Channel> clientChannels = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger retainedCount = new AtomicInteger();
-  private final AtomicInteger indexedCount = new AtomicInteger();
+  private final AtomicInteger completedCount = new AtomicInteger();
+  private final AtomicInteger overtakenCount = new AtomicInteger();
+  private final Stage stage = new Stage();
   private final AtomicInteger serverFrameCount = new AtomicInteger();
   private final AtomicLong maxAllocatedBytes = new AtomicLong();
   private Network network;
@@ -110,33 +113,109 @@ class ReadAheadHandlerTest {
     }
   }
 
-  private final class ServerSession extends Receiver {
+  /** Checks that tickets have each connection's order, and that bodies last until processed. */
+  private final class Stage implements ParallelStage {
+    private final List<List<Map.Entry<ServerSession, Frame>>> groups = new ArrayList<>();
+    private volatile boolean isInPhase;
+
+    @Override
+    public void startPhase(int threadCount) {
+      isInPhase = true;
+      while (groups.size() < threadCount) {
+        groups.add(new ArrayList<>());
+      }
+    }
+
+    @Override
+    public void releaseGroups() {}
+
+    @Override
+    public boolean isGroupFull(int threadIndex) {
+      return groups.get(threadIndex).size() >= 8;
+    }
+
+    @Override
+    public synchronized void takeTicket(int threadIndex) {
+      for (var entry : groups.get(threadIndex)) {
+        if (entry.getValue().requestId() <= entry.getKey().lastOrderedId) {
+          violations.add("A ticket is out of order: requestId=" + entry.getValue().requestId());
+        }
+        entry.getKey().lastOrderedId = entry.getValue().requestId();
+      }
+    }
+
+    @Override
+    public void processGroup(int threadIndex) {
+      groups.get(threadIndex).forEach(entry -> checkBody(entry.getValue()));
+      groups.get(threadIndex).clear();
+    }
+
+    @Override
+    public void finishPhase() {
+      isInPhase = false;
+      if (!groups.stream().allMatch(List::isEmpty)) {
+        violations.add("A group was not processed");
+      }
+    }
+  }
+
+  private final class ServerSession extends Receiver implements ParallelHandler {
+    long lastOrderedId = -1;
+    private final BitSet receivedIds = new BitSet();
+    private boolean hasClosed;
+
+    @Override
+    public void onOpened(Connection connection) {
+      super.onOpened(connection);
+      connection.setParallelHandler(this);
+    }
+
+    @Override
+    public ParallelStage getStage() {
+      return stage;
+    }
+
+    @Override
+    public Runnable tryAddFrame(Frame frame, int threadIndex) {
+      if (frame.requestId() % 20 == 0) {
+        return null;
+      }
+      stage.groups.get(threadIndex).add(Map.entry(this, frame));
+      return () -> {
+        completedCount.incrementAndGet();
+        receiveFrame(frame.requestId());
+      };
+    }
+
+    @Override
+    public boolean mayOvertake(Frame frame) {
+      return isOvertaking;
+    }
+
     @Override
     public void onFrame(Frame frame) {
-      super.onFrame(frame);
+      checkBody(frame);
+      receiveFrame(frame.requestId());
+    }
+
+    private void receiveFrame(long requestId) {
+      int missingId = receivedIds.nextClearBit(0);
+      while (isOvertaking && missingId % 20 == 0 && requestId % 20 != 0) {
+        overtakenCount.incrementAndGet();
+        missingId = receivedIds.nextClearBit(missingId + 1);
+      }
+      if (requestId != missingId || hasClosed || closed.isDone() || stage.isInPhase) {
+        violations.add("Unexpected frame: requestId=" + requestId);
+      }
+      receivedIds.set((int) requestId);
       serverFrameCount.incrementAndGet();
       maxAllocatedBytes.accumulateAndGet(allocator.metric().usedDirectMemory(), Math::max);
-      Connection connection = opened.join();
-      RetainedFrame retained = connection.retainFrame();
-      if (retained != null) {
-        retainedCount.incrementAndGet();
-        serverLoop.execute(
-            () -> {
-              checkBody(frame);
-              if (retained.records() != null) {
-                indexedCount.incrementAndGet();
-                checkIndex(frame, retained.records());
-              }
-              retained.release().run();
-            });
-      }
       if (isEchoing) {
-        connection.send(frame);
+        opened.join().send(frameFactory.apply(requestId));
       }
-      if (frame.requestId() == lastRequestId) {
-        connection.close();
-      } else if (frame.requestId() > lastRequestId) {
-        violations.add("A frame followed the close: requestId=" + frame.requestId());
+      if (requestId == lastRequestId) {
+        hasClosed = true;
+        opened.join().close();
       }
     }
   }
@@ -153,25 +232,17 @@ class ReadAheadHandlerTest {
     assertThat(allocator.metric().usedDirectMemory()).isZero();
   }
 
-  private static Frame createFrame(long requestId) {
+  private static Frame createFrame(long requestId, int maxBodyBytes) {
     var random = new SplittableRandom(requestId);
-    byte[] value = new byte[random.nextInt(MAX_BODY_BYTES)];
-    random.nextBytes(value);
-    RecordList records = new RecordList().add(new byte[] {1}, requestId, value);
-    ByteBuffer body = records.getBuffer().slice(0, records.getByteCount());
+    byte[] bytes = new byte[random.nextInt(maxBodyBytes)];
+    random.nextBytes(bytes);
+    ByteBuffer body = ByteBuffer.wrap(bytes);
     return new Frame(FrameType.REPLICATE, Status.OK, requestId, 0, 0, 0, body);
   }
 
   private void checkBody(Frame frame) {
-    if (!frame.body().equals(createFrame(frame.requestId()).body())) {
+    if (!frame.body().equals(frameFactory.apply(frame.requestId()).body())) {
       violations.add("Corrupt body: requestId=" + frame.requestId());
-    }
-  }
-
-  private void checkIndex(Frame frame, RecordBatch records) {
-    if (records.getByteCount() != frame.body().remaining()
-        || Records.getSequence(records.getBuffer(), records.getOffset(0)) != frame.requestId()) {
-      violations.add("The index is of another frame: requestId=" + frame.requestId());
     }
   }
 
@@ -219,7 +290,7 @@ class ReadAheadHandlerTest {
     clientLoop.execute(
         () ->
             IntStream.range(0, frameCount)
-                .mapToObj(ReadAheadHandlerTest::createFrame)
+                .mapToObj(frameFactory::apply)
                 .forEach(frame -> clients.forEach(client -> client.opened.join().send(frame))));
   }
 
@@ -240,8 +311,29 @@ class ReadAheadHandlerTest {
     sendFrames(clients, 300);
 
     waitForEchoes(clients, 300);
-    assertThat(retainedCount.get()).isBetween(1, serverFrameCount.get() - 1);
-    assertThat(indexedCount.get()).isPositive();
+    assertThat(completedCount.get()).isBetween(1, serverFrameCount.get() - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 1_500_000})
+  void deliversTinyFramesAndThoseBeyondTheBufferOfAThread(int maxBodyBytes) throws Exception {
+    frameFactory = id -> createFrame(id, id % 5 == 0 ? maxBodyBytes : 50);
+    startServer(false);
+
+    sendFrames(openConnections(3), 200);
+
+    await().atMost(TIMEOUT).until(() -> serverFrameCount.get() == 600);
+  }
+
+  @Test
+  void deliversOvertakenFramesOnceAndInOrder() throws Exception {
+    isOvertaking = true;
+    startServer(false);
+
+    sendFrames(openConnections(4), 300);
+
+    await().atMost(TIMEOUT).until(() -> serverFrameCount.get() == 1200);
+    assertThat(overtakenCount.get()).isPositive();
   }
 
   @Test
@@ -254,7 +346,7 @@ class ReadAheadHandlerTest {
     sendFrames(clients, 100);
 
     waitForEchoes(clients, 100);
-    assertThat(retainedCount).hasValue(0);
+    assertThat(completedCount).hasValue(0);
   }
 
   @ParameterizedTest
@@ -309,7 +401,7 @@ class ReadAheadHandlerTest {
       serverChannels.clear();
     }
 
-    assertThat(retainedCount.get()).isPositive();
+    assertThat(completedCount.get()).isPositive();
   }
 
   @Test
@@ -320,9 +412,9 @@ class ReadAheadHandlerTest {
     sendFrames(openConnections(connectionCount), 100);
 
     await().atMost(TIMEOUT).until(() -> serverFrameCount.get() == 100 * connectionCount);
-    // Two turns, the reads of Netty beyond their limit, and the frames that span two reads.
+    // One phase in buffers that grow by doubling, and the frames that span two reads.
     assertThat(maxAllocatedBytes.get())
-        .isLessThan(3L * MAX_TURN_BYTES + 4L * connectionCount * MAX_BODY_BYTES);
+        .isLessThan(3L * MAX_PHASE_BYTES + 4L * connectionCount * MAX_BODY_BYTES);
   }
 
   @Test
@@ -346,7 +438,7 @@ class ReadAheadHandlerTest {
   void releasesItsBuffersIfTheLoopStopsUnderLoad() throws Exception {
     startServer(false);
     sendFrames(openConnections(8), 500);
-    await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(1)).until(() -> retainedCount.get() > 0);
+    await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(1)).until(() -> completedCount.get() > 0);
 
     NettyNetwork.stopEventLoop(serverLoop);
 
