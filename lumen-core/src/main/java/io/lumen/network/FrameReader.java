@@ -1,9 +1,9 @@
 package io.lumen.network;
 
-import io.netty.buffer.Unpooled;
 import io.lumen.protocol.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.BooleanSupplier;

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * While the event loop is saturated, takes the readable {@link NettyConnection}s of each poll from
- * Netty, and runs one phase of their {@link ParallelStage} on them. Otherwise no other thread wakes.
- * The channels stay on the event loop. See journal/decisions/node-threads.md.
+ * Netty, and runs one phase of their {@link ParallelStage} on them. Otherwise no other thread
+ * wakes. The channels stay on the event loop. See journal/decisions/node-threads.md.
  *
  * <p>Invariant: Netty handles no event and no task during a phase. Only flushes overlap with it,
  * because they touch no protocol state.

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReaderPool {
   /** A group of this size stays in the L2 cache until its records are in the table and the log. */
-  private static final int GROUP_BYTES = Integer.getInteger("GB", 256) << 10;
+  private static final int GROUP_BYTES = 256 << 10;
 
   /** Smaller groups would cost more for each record than they gain at the end of a phase. */
   private static final int MIN_GROUP_BYTES = 64 << 10;
@@ -33,7 +33,7 @@ public final class ReaderPool {
   private static final int MIN_BYTES_PER_THREAD = 128 << 10;
 
   /** All threads aim to end after this time, because commits and timers wait for the phase. */
-  private static final long MAX_PHASE_NANOS = TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("PH", 2000));
+  private static final long MAX_PHASE_NANOS = TimeUnit.MICROSECONDS.toNanos(2000);
 
   private final int threadCount;
   private final int maxPhaseBytes;
@@ -200,7 +200,8 @@ public final class ReaderPool {
         wakeReaders(1);
         stage.processGroup(index);
         if (readBytes >= MIN_GROUP_BYTES / 2) {
-          nanosPerByte += ((double) (System.nanoTime() - startNanos) / readBytes - nanosPerByte) / 8;
+          nanosPerByte +=
+              ((double) (System.nanoTime() - startNanos) / readBytes - nanosPerByte) / 8;
         }
         if (endGroup() && index > 0) {
           LockSupport.unpark(readers.get(0).thread);
@@ -220,8 +221,7 @@ public final class ReaderPool {
         }
         readBytes += input.getPhaseBytes();
         boolean isFull =
-            Math.max(readBytes, frames.position()) > groupBytes * 3 / 4
-                || stage.isGroupFull(index);
+            Math.max(readBytes, frames.position()) > groupBytes * 3 / 4 || stage.isGroupFull(index);
         input = isFull ? null : pollInput();
       }
       return readBytes;

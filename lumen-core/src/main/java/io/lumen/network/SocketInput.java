@@ -92,8 +92,8 @@ final class SocketInput {
   }
 
   /**
-   * Reads up to {@code maxBytes}, and adds the frames to the thread's group. Their bodies end at the
-   * new position of {@code frames}. It leaves the end of input to Netty.
+   * Reads up to {@code maxBytes}, and adds the frames to the thread's group. Their bodies end at
+   * the new position of {@code frames}. It leaves the end of input to Netty.
    *
    * @return whether the socket should be read again in this phase
    */

@@ -1,6 +1,5 @@
 package io.lumen.node;
 
-import io.lumen.replication.ParallelReplica;
 import io.lumen.audit.ConnectionAudit;
 import io.lumen.cutoff.CutoffReplica;
 import io.lumen.health.HealthChecks;
@@ -39,6 +38,7 @@ import io.lumen.repair.StopPulls;
 import io.lumen.replication.ChangeLister;
 import io.lumen.replication.ErasureHandler;
 import io.lumen.replication.ForwardedRequests;
+import io.lumen.replication.ParallelReplica;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
 import io.lumen.replication.SealAcceptor;

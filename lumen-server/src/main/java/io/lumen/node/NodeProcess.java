@@ -1,7 +1,5 @@
 package io.lumen.node;
 
-import io.lumen.network.ReaderPool;
-import java.util.function.Function;
 import io.lumen.access.AccessControl;
 import io.lumen.access.CredentialsMonitor;
 import io.lumen.access.Port;
@@ -14,6 +12,7 @@ import io.lumen.network.Address;
 import io.lumen.network.ClientBufferLimiter;
 import io.lumen.network.NettyNetwork;
 import io.lumen.network.NettyScheduler;
+import io.lumen.network.ReaderPool;
 import io.lumen.network.Scheduler;
 import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.Versions;
@@ -43,6 +42,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

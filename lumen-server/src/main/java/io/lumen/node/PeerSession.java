@@ -1,12 +1,11 @@
 package io.lumen.node;
 
-import io.lumen.network.ParallelHandler;
-import io.lumen.network.ParallelStage;
-import io.lumen.replication.ParallelReplica;
 import io.lumen.audit.ConnectionAudit;
 import io.lumen.audit.FrameAudit;
 import io.lumen.network.Connection;
 import io.lumen.network.ConnectionHandler;
+import io.lumen.network.ParallelHandler;
+import io.lumen.network.ParallelStage;
 import io.lumen.peer.Call;
 import io.lumen.peer.Caller;
 import io.lumen.peer.NodeContext;
@@ -20,6 +19,7 @@ import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Role;
 import io.lumen.protocol.Status;
 import io.lumen.replication.Acknowledgements;
+import io.lumen.replication.ParallelReplica;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +135,10 @@ final class PeerSession implements ConnectionHandler, ParallelHandler {
     FrameType type = frame.type();
     boolean isIndependent =
         type.isForwarded() || type == FrameType.PROBE || type == FrameType.REPORT_METRICS;
-    return (type.isReply() && remote != null && remote.diskId() != 0 && type != FrameType.AUTHENTICATE)
+    return (type.isReply()
+            && remote != null
+            && remote.diskId() != 0
+            && type != FrameType.AUTHENTICATE)
         || (isIndependent && !Objects.requireNonNull(caller).getAudit().isEnabled());
   }
 
@@ -162,7 +165,9 @@ final class PeerSession implements ConnectionHandler, ParallelHandler {
     }
   }
 
-  /** Returns whether the handshake came before this node's ring or feature level, and misfits it. */
+  /**
+   * Returns whether the handshake came before this node's ring or feature level, and misfits it.
+   */
   private boolean mustDisconnect(Hello sender) {
     return isForeign(sender) || !versionFence.isCompatible(sender);
   }

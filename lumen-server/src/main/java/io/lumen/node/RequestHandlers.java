@@ -1,6 +1,5 @@
 package io.lumen.node;
 
-import io.lumen.replication.ParallelReplica;
 import io.lumen.cutoff.CutoffReplica;
 import io.lumen.health.HealthChecks;
 import io.lumen.outage.SharedCounts;
@@ -16,6 +15,7 @@ import io.lumen.replication.Acknowledgements;
 import io.lumen.replication.ChangeLister;
 import io.lumen.replication.ErasureHandler;
 import io.lumen.replication.ForwardedRequests;
+import io.lumen.replication.ParallelReplica;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
 import io.lumen.replication.SealAcceptor;

@@ -40,7 +40,8 @@ final class GenerationLog {
   }
 
   /** Logs at most one warning a minute. */
-  private synchronized void logRefusal(String field, ByteBuffer buffer, int offset, long unixMillis) {
+  private synchronized void logRefusal(
+      String field, ByteBuffer buffer, int offset, long unixMillis) {
     if (Math.abs(unixMillis - lastWarningMillis) >= WARNING_INTERVAL_MILLIS) {
       lastWarningMillis = unixMillis;
       LOG.warn(

@@ -1,6 +1,5 @@
 package io.lumen.replication;
 
-import io.lumen.storage.NativeRecordBatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.peer.Call;
@@ -21,6 +20,7 @@ import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.Admission;
+import io.lumen.storage.NativeRecordBatch;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -56,7 +56,8 @@ public final class ReplicaWriter {
    * @param lateCount the records that have missed a closed cut-off
    * @param exceptions the body of a vote
    */
-  record Summary(int partition, int recordCount, int lateCount, ByteBuffer exceptions, boolean isAwaited) {}
+  record Summary(
+      int partition, int recordCount, int lateCount, ByteBuffer exceptions, boolean isAwaited) {}
 
   private record Write(Call call, Frame frame, Acknowledgements acknowledgements) {}
 

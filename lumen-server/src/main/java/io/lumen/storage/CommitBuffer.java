@@ -1,11 +1,11 @@
 package io.lumen.storage;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.agrona.BufferUtil;
@@ -43,8 +43,8 @@ final class CommitBuffer {
   }
 
   /**
-   * Appends the records of the batch that are not in {@code skippedIndexes}, and returns the highest
-   * of their stored times, or 0.
+   * Appends the records of the batch that are not in {@code skippedIndexes}, and returns the
+   * highest of their stored times, or 0.
    */
   long appendRecords(RecordBatch batch, BitSet skippedIndexes, int receiveTime) {
     int length = countBytes(batch, skippedIndexes);
@@ -146,7 +146,9 @@ final class CommitBuffer {
       endOffset = startOffset;
     }
 
-    /** Returns the next {@code length} bytes, which the caller must fill. Calls must not overlap. */
+    /**
+     * Returns the next {@code length} bytes, which the caller must fill. Calls must not overlap.
+     */
     Range reserveRange(int length) {
       ranges.add(new Range(endOffset));
       endOffset += length;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * takes the groups in the order of their tickets.
  */
 public final class ParallelAccess {
-  private static final int SHARDS_PER_THREAD = Integer.getInteger("SH", 2);
+  private static final int SHARDS_PER_THREAD = 2;
 
   /** Leaves space for the copies with which cleaning precedes a phase. */
   private static final int PHASES_PER_COMMIT_BUFFER = 8;

@@ -1,12 +1,12 @@
 package io.lumen.storage;
 
-import java.util.BitSet;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Generations;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.WriterTimes;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -21,10 +21,10 @@ public final class RecordGroup {
   /** The result of an addition that the group refuses. */
   public static final int REFUSED = -1;
 
-  private static final int FULL_RECORD_COUNT = Integer.getInteger("FR", 1024);
+  private static final int FULL_RECORD_COUNT = 1024;
 
   /** Shards are merged up to this many records, so that enough cache misses overlap. */
-  private static final int MIN_STEP_RECORD_COUNT = Integer.getInteger("MS", 48);
+  private static final int MIN_STEP_RECORD_COUNT = 48;
 
   /** Bounds the copies of the records that the lookups have found. */
   static final int MAX_FOUND_BYTES = 1 << 20;

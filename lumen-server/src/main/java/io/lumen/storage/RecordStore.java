@@ -111,7 +111,15 @@ public final class RecordStore implements AutoCloseable {
     liveTraffic = new LiveTraffic(eventLoop::getNanos);
     parallelAccess =
         new ParallelAccess(
-            table, allocator, log, applier, admission, cleaner, highestTime, liveTraffic, eventLoop);
+            table,
+            allocator,
+            log,
+            applier,
+            admission,
+            cleaner,
+            highestTime,
+            liveTraffic,
+            eventLoop);
     scrubber =
         new LogScrubber(
             disk, config, eventLoop, directory, segments, log, cleaner, createBackgroundBudget());

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardTicket {
   /** About the time of one shard's records. A sleep would take longer, and cost the waker too. */
-  private static final long MAX_SPIN_NANOS = TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("SP", 40));
+  private static final long MAX_SPIN_NANOS = TimeUnit.MICROSECONDS.toNanos(40);
 
   private final @Nullable ShardTicket previous;
   private volatile int passedShardCount;

@@ -1,9 +1,5 @@
 package io.lumen.network;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Map;
-import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -29,7 +25,10 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +37,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -438,7 +438,10 @@ class ParallelInputHandlerTest {
   void releasesItsBuffersIfTheLoopStopsUnderLoad() throws Exception {
     startServer(false);
     sendFrames(openConnections(8), 500);
-    await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(1)).until(() -> completedCount.get() > 0);
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> completedCount.get() > 0);
 
     NettyNetwork.stopEventLoop(serverLoop);
 

@@ -1,7 +1,5 @@
 package io.lumen.node;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -41,6 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes in this JVM, whose event loops use their workers whatever the load. */
 @Timeout(180)
@@ -100,12 +100,7 @@ class ThreadedNodeTest {
       var listener = new ListenerConfig(address.host(), address.port(), null, false, null);
       nodes.add(
           NodeProcess.start(
-              config,
-              listener,
-              directory.resolve(name),
-              3,
-              _ -> this::startTurn,
-              false));
+              config, listener, directory.resolve(name), 3, _ -> this::startTurn, false));
     }
   }
 

@@ -1,10 +1,5 @@
 package io.lumen.storage;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,14 +8,19 @@ import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.simulation.BlockingScheduler;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares a store that runs groups on real threads with one that applies single batches. */
 class ParallelAccessTest {
@@ -171,7 +171,8 @@ class ParallelAccessTest {
       ParallelAccess access = store.getParallelAccess();
       access.startPhase(1, Long.MAX_VALUE, Long.MAX_VALUE);
 
-      assertThat(access.getGroup(0).tryAddWrite(createUniformGroups(1).getFirst().writes.getFirst()))
+      assertThat(
+              access.getGroup(0).tryAddWrite(createUniformGroups(1).getFirst().writes.getFirst()))
           .isEqualTo(RecordGroup.REFUSED);
     }
   }
@@ -235,13 +236,7 @@ class ParallelAccessTest {
   private RecordStore openStore(String name, StorageConfig config) {
     FileDisk disk = FileDisk.open(directory.resolve(name), scheduler);
     RecordStore store =
-        RecordStore.open(
-            disk,
-            config,
-            name,
-            "rack",
-            new SplittableRandom(0),
-            scheduler);
+        RecordStore.open(disk, config, name, "rack", new SplittableRandom(0), scheduler);
     store.setListener(
         new StorageListener() {
           @Override
