@@ -33,6 +33,8 @@ final class ClientWorker {
   /** Beside a latency of this length, waiting for a poll adds little. */
   private static final long MIN_POLLED_LATENCY_NANOS = MILLISECONDS.toNanos(6);
 
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
   static {
     // Resolving a class allocates, so the retry on a full heap must not be the first use.
     LockSupport.parkNanos(0);
@@ -197,7 +199,7 @@ final class ClientWorker {
   /** After a slow call, frequent replies are polled for, instead of each waking the thread. */
   private void recordCallLatency(long latencyNanos) {
     if (latencyNanos >= MIN_POLLED_LATENCY_NANOS) {
-      eventLoop.getScheduler().pollInputFor(MIN_POLLED_LATENCY_NANOS);
+      eventLoop.getScheduler().pollInputFor(MIN_POLLED_LATENCY_NANOS, POLL_INTERVAL_NANOS);
     }
   }
 

@@ -32,9 +32,9 @@ public record NettyScheduler(EventLoop eventLoop) implements Scheduler {
   }
 
   @Override
-  public void pollInputFor(long durationNanos) {
+  public void pollInputFor(long durationNanos, long intervalNanos) {
     if (eventLoop instanceof PollingEventLoop polling) {
-      polling.pollInputFor(durationNanos);
+      polling.pollInputFor(durationNanos, intervalNanos);
     }
   }
 

@@ -1,7 +1,5 @@
 package io.lumen.network;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -20,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/batching.md.
  */
 final class PollingEventLoop extends SingleThreadIoEventLoop {
-  private static final long POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(1000);
-
   /** With fewer, the polls would be about as many wake-ups as they save. */
   private static final double MIN_EVENTS_PER_POLL = 1.5;
 
@@ -31,6 +27,7 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
   private volatile @Nullable Thread parkedThread;
   private long periodStartNanos = System.nanoTime();
   private long pollingEndNanos = periodStartNanos;
+  private long pollIntervalNanos;
   private long periodEventCount;
   private boolean isInputFrequent;
 
@@ -50,9 +47,10 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
   }
 
   /** See {@link Scheduler#pollInputFor}. It polls if input was frequent in the last period. */
-  void pollInputFor(long durationNanos) {
+  void pollInputFor(long durationNanos, long intervalNanos) {
+    pollIntervalNanos = intervalNanos;
     long nowNanos = System.nanoTime();
-    double pollCount = (double) (nowNanos - periodStartNanos) / (double) POLL_INTERVAL_NANOS;
+    double pollCount = (double) (nowNanos - periodStartNanos) / (double) intervalNanos;
     if (pollCount >= MIN_POLLS_PER_PERIOD) {
       isInputFrequent = (double) periodEventCount >= MIN_EVENTS_PER_POLL * pollCount;
       periodStartNanos = nowNanos;
@@ -81,8 +79,7 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
     // Checked again, because the thread that added a task may not have seen parkedThread.
     if (!hasTasks()) {
       long timerDelayNanos = delayNanos(ticker().nanoTime());
-      LockSupport.parkNanos(
-          Math.min(Math.min(POLL_INTERVAL_NANOS, remainingNanos), timerDelayNanos));
+      LockSupport.parkNanos(Math.min(Math.min(pollIntervalNanos, remainingNanos), timerDelayNanos));
     }
     parkedThread = null;
     return ioHandler().run(ForwardingIoHandler.NON_BLOCKING);

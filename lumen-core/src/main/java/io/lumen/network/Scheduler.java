@@ -15,10 +15,10 @@ public interface Scheduler {
   void schedule(long delayNanos, Runnable task);
 
   /**
-   * Lets socket input wait, for {@code durationNanos} at most, until this thread polls for it or
-   * wakes for a task. It is a hint that saves wake-ups.
+   * Lets socket input wait, for {@code durationNanos} at most, until this thread polls for it, once
+   * in each {@code intervalNanos}, or wakes for a task. It is a hint that saves wake-ups.
    */
-  default void pollInputFor(long durationNanos) {}
+  default void pollInputFor(long durationNanos, long intervalNanos) {}
 
   /** Runs the task repeatedly, with {@code delayNanos} before each run. */
   default void repeat(long delayNanos, Runnable task) {

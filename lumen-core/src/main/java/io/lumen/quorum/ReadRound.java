@@ -166,8 +166,12 @@ public final class ReadRound extends Round {
   }
 
   private void compareRecords(int index, int voteMask) {
-    int newestOffset = votes.findNewestOffset(voteMask);
-    int newestMask = votes.findDuplicateMask(voteMask, newestOffset);
+    int newestOffset = votes.findUnanimousOffset(voteMask);
+    int newestMask = voteMask;
+    if (newestOffset < 0) {
+      newestOffset = votes.findNewestOffset(voteMask);
+      newestMask = votes.findDuplicateMask(voteMask, newestOffset);
+    }
     boolean hasConflict = votes.findVersionMask(voteMask & ~newestMask, newestOffset) != 0;
     if (hasConflict && policy.requiresMajority()) {
       handleConflict(index, voteMask, newestOffset);

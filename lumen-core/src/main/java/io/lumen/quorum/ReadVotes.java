@@ -5,6 +5,7 @@ import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Records;
 import io.lumen.ring.ReplicaSet;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The records that the voters of one read have reported, with a cursor at one key. Sets of voters
@@ -38,6 +39,22 @@ final class ReadVotes {
       int homeIndex = Integer.numberOfTrailingZeros(remaining);
       offsets[homeIndex] += Records.getSize(getBuffer(), offsets[homeIndex]);
     }
+  }
+
+  /** Returns the offset of the record if all votes of {@code mask} have the same bytes, or -1. */
+  @SuppressWarnings("ByteBufferBackingArray") // A sink's buffer spans its whole array.
+  int findUnanimousOffset(int mask) {
+    byte[] bytes = getBuffer().array();
+    int firstOffset = offsets[Integer.numberOfTrailingZeros(mask)];
+    int size = Records.getSize(getBuffer(), firstOffset);
+    for (int remaining = mask & (mask - 1); remaining != 0; remaining &= remaining - 1) {
+      int offset = offsets[Integer.numberOfTrailingZeros(remaining)];
+      int endOffset = offset + Records.getSize(getBuffer(), offset);
+      if (!Arrays.equals(bytes, firstOffset, firstOffset + size, bytes, offset, endOffset)) {
+        return -1;
+      }
+    }
+    return firstOffset;
   }
 
   /** Returns the offset of the highest copy among the votes of {@code mask}. */

@@ -46,8 +46,10 @@ final class UnsentBatches {
       batches.add(position, batch);
     }
     byteCount += batch.addRecord(request, index);
-    if (isTail) {
-      openBatch = batch.isFull() ? null : batch;
+    Batch nextOpenBatch = batch.isFull() ? null : batch;
+    // With G1, each store of a reference in this old object costs a memory fence.
+    if (isTail && !Objects.equals(openBatch, nextOpenBatch)) {
+      openBatch = nextOpenBatch;
     }
     return batch.isFull();
   }

@@ -1,5 +1,6 @@
 package io.lumen.peer;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,6 +18,9 @@ final class BatchingPolicy {
 
   /** Between its two limits, the interval is the time in which this much is written. */
   private static final double TARGET_COMMIT_BYTES = 224 << 10;
+
+  static final long MIN_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+  static final long MAX_POLL_INTERVAL_NANOS = MICROSECONDS.toNanos(2500);
 
   /** A rate that does not fill one disk block in an interval is too low to be a stream. */
   private static final double MIN_COMMIT_BYTES = 4 << 10;
@@ -88,6 +92,20 @@ final class BatchingPolicy {
   long getAwaitedIntervalNanos() {
     double fraction = Math.min(1, previousBytesPerNano / FULL_RATE_BYTES_PER_NANO);
     return isRateLow() ? 0 : (long) (fraction * (double) getIntervalNanos());
+  }
+
+  /**
+   * Returns the time between two polls of the sockets. Each wake-up finds the caches cold, so it
+   * should find as much input as a commit of a low rate has. At such a rate, {@link WriteStreams}
+   * saves the wake-ups instead.
+   */
+  long getPollIntervalNanos() {
+    return getIntervalNanos() == 0 || isRateLow()
+        ? MIN_POLL_INTERVAL_NANOS
+        : Math.clamp(
+            (long) (TARGET_COMMIT_BYTES / previousBytesPerNano),
+            MIN_POLL_INTERVAL_NANOS,
+            MAX_POLL_INTERVAL_NANOS);
   }
 
   /** Records a commit of {@code byteCount}, during which {@code arrivalBytes} more were written. */

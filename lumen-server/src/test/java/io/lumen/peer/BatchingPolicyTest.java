@@ -82,6 +82,18 @@ class BatchingPolicyTest {
     assertThat(policy.getAwaitedIntervalNanos()).isZero();
   }
 
+  @Test
+  void pollsLessOftenOnlyAtModerateRate() {
+    runSender(3, HIGH_BYTES_PER_NANO, Integer.MAX_VALUE);
+    assertThat(policy.getPollIntervalNanos()).isEqualTo(BatchingPolicy.MIN_POLL_INTERVAL_NANOS);
+
+    runSender(3, HIGH_BYTES_PER_NANO / 4, Integer.MAX_VALUE);
+    assertThat(policy.getPollIntervalNanos()).isEqualTo(BatchingPolicy.MAX_POLL_INTERVAL_NANOS);
+
+    runSender(3, LOW_BYTES_PER_NANO, Integer.MAX_VALUE);
+    assertThat(policy.getPollIntervalNanos()).isEqualTo(BatchingPolicy.MIN_POLL_INTERVAL_NANOS);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {200, 1000, 4000})
   void rarelyDelaysSequentialSender(long thinkMicros) {
