@@ -92,6 +92,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The test suite runs in phases, each with its own JVM count](decisions/test-suite-phases.md): current
 - [One, two or four tokens per node](decisions/token-count.md): current
 - [The test of the rolling upgrade](decisions/upgrade-test.md): current
+- [A saturated sender forwards briefly at first](decisions/uplink-limit.md): current
 - [Protocol 4 keeps release 0.2.0 out](decisions/version-fence.md): current
 - [Versions in RESP and HTTP](decisions/versions-in-gateways.md): current
 - [The writer names the generation](decisions/versions.md): current

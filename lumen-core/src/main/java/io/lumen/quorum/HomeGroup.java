@@ -33,7 +33,7 @@ public final class HomeGroup {
   public static final long PROBE_ROUND_NANOS = 2 * PeerState.PROBE_INTERVAL_NANOS;
 
   /** A link with this much unanswered for a probe round has a queue, on the way or at the home. */
-  private static final long CONGESTED_BYTES = 512 << 10;
+  private static final long CONGESTED_BYTES = 64 << 10;
 
   /** A shorter delay of a home, or of this process, may be only a brief interruption. */
   private static final long MIN_LAG_NANOS = MILLISECONDS.toNanos(250);

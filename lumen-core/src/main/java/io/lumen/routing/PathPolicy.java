@@ -53,10 +53,6 @@ final class PathPolicy {
   private static final int MIN_SAMPLE_COUNT = 32;
 
   private static final int MAX_IDLE_PERIODS = 10;
-  private static final int MIN_SATURATED_PERIODS = 2;
-
-  /** A saturated sender tries again after this long, or once its traffic has halved. */
-  private static final int MAX_LIMITED_PERIODS = 600;
 
   private final RouterConfig config;
 
@@ -67,9 +63,7 @@ final class PathPolicy {
   private long localDiskId;
   private int sampleCount;
   private long periodRecordCount;
-  private int saturatedPeriodCount;
-  private int remainingLimitedPeriods;
-  private long saturatedRecordCount;
+  private final UplinkLimit uplinkLimit = new UplinkLimit();
   private boolean isDirect = true;
 
   /** The periods since the traffic was last too dense for relays. */
@@ -152,20 +146,13 @@ final class PathPolicy {
     }
     periodRecordCount = 0;
     sparsePeriodCount = Math.min(sparsePeriodCount + 1, MIN_SPARSE_PERIODS);
-    saturatedPeriodCount = isSaturated ? saturatedPeriodCount + 1 : 0;
-    if (saturatedPeriodCount == MIN_SATURATED_PERIODS) {
-      remainingLimitedPeriods = MAX_LIMITED_PERIODS;
-      saturatedRecordCount = recordCount;
-    } else {
-      remainingLimitedPeriods =
-          recordCount < saturatedRecordCount / 2 ? 0 : Math.max(0, remainingLimitedPeriods - 1);
-    }
+    uplinkLimit.endPeriod(isSaturated, recordCount);
     assignPaths();
   }
 
   /** Returns whether this sender's own link has recently been too slow for three copies. */
   boolean isUplinkLimited() {
-    return remainingLimitedPeriods > 0;
+    return uplinkLimit.isLimited();
   }
 
   private List<Usage> listUsages() {
@@ -217,7 +204,7 @@ final class PathPolicy {
       }
     }
     isDirect =
-        remainingLimitedPeriods == 0
+        !uplinkLimit.isLimited()
             && directWeight >= totalWeight * (isDirect ? END_DIRECT_SHARE : BEGIN_DIRECT_SHARE);
     return isDirect ? directCount : 0;
   }

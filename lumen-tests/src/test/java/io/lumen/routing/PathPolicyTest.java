@@ -44,8 +44,21 @@ class PathPolicyTest {
   void shardedSenderIsDirectUntilItsUplinkIsSaturatedAndAgainAtHalfTheRate() {
     assertThat(runPeriods(5, 5, 30_000, false)).containsOnly(DIRECT);
     assertThat(runPeriods(2, 5, 30_000, true)).containsOnly(FORWARDED);
-    assertThat(runPeriods(20, 5, 30_000, false)).containsOnly(FORWARDED);
+    assertThat(runPeriods(4, 5, 30_000, false)).containsOnly(FORWARDED);
+    assertThat(runPeriods(1, 5, 30_000, false)).containsOnly(DIRECT);
+
+    assertThat(runPeriods(2, 5, 30_000, true)).containsOnly(FORWARDED);
+    assertThat(runPeriods(15, 5, 30_000, false)).containsOnly(FORWARDED);
     assertThat(runPeriods(5, 5, 10_000, false)).containsOnly(DIRECT);
+  }
+
+  @Test
+  void saturationsThatAreFarApartDoNotLengthenTheLimit() {
+    for (int round = 0; round < 3; round++) {
+      assertThat(runPeriods(5, 5, 30_000, false)).containsOnly(DIRECT);
+      assertThat(runPeriods(2, 5, 30_000, true)).containsOnly(FORWARDED);
+      assertThat(runPeriods(5, 5, 30_000, false)).containsOnly(DIRECT);
+    }
   }
 
   @Test
