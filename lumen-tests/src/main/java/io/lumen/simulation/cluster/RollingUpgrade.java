@@ -1,5 +1,8 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.protocol.Outcome;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -28,10 +31,13 @@ import java.util.random.RandomGenerator;
 final class RollingUpgrade implements NodeListener {
   static final int OLD_FEATURE_LEVEL = Versions.GENERATION_LEVEL - 1;
 
+  private static final long IMPORT_INTERVAL_NANOS = SECONDS.toNanos(2);
+
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final RandomGenerator random;
   private final List<SimulatedNode> oldNodes;
+  private final Set<SimulatedNode> importingNodes = new HashSet<>();
   private final long maxGapNanos;
 
   /** The cluster must be idle and stable. */
@@ -130,11 +136,29 @@ final class RollingUpgrade implements NodeListener {
     if (!reason.contains("has suspect records")) {
       return;
     }
-    cluster.incrementCounter("exits with suspect records");
-    List<Version.Row> rows =
-        cluster.getDurability().recover(node).listRows(cluster.getMeters().getAll());
-    cluster.getRequests().writeRows(cluster.getClients().getFirst(), rows);
-    node.allowDiscardOfSuspectRecords();
+    node.cancelRetirement();
+    if (importingNodes.add(node)) {
+      cluster.incrementCounter("exits with suspect records");
+      importRows(node, cluster.getDurability().recover(node).listRows(cluster.getMeters().getAll()));
+    }
+  }
+
+  /** Repeats the import until each row has a quorum, and then allows the discard. */
+  private void importRows(SimulatedNode node, List<Version.Row> rows) {
+    var outcomes = cluster.getRequests().writeRows(workload.chooseGateway(), rows);
+    cluster
+        .getSimulation()
+        .schedule(
+            IMPORT_INTERVAL_NANOS,
+            () -> {
+              if (outcomes.isDone()
+                  && outcomes.join().stream().noneMatch(it -> it.isRefusal() || it == Outcome.TIMEOUT)) {
+                importingNodes.remove(node);
+                node.allowDiscardOfSuspectRecords();
+              } else {
+                importRows(node, rows);
+              }
+            });
   }
 
   /** A home of release 0.3.0 would close the connection for a record of the new format. */

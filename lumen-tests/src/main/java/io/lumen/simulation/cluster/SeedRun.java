@@ -49,6 +49,9 @@ public final class SeedRun {
   /** Every seed with remainder 2 begins at feature level 3, unless it begins with a recovery. */
   private static final int UPGRADE_SEED_INTERVAL = 4;
 
+  /** Every seed with remainder 6 recovers before its upgrade, which leaves suspect records. */
+  private static final int OLD_RECOVERY_SEED_INTERVAL = 5 * UPGRADE_SEED_INTERVAL;
+
   /** Every seed with remainder 1 writes again after its links have closed. */
   private static final int IDLE_SEED_INTERVAL = 5;
 
@@ -176,6 +179,9 @@ public final class SeedRun {
       counters.put("returned directories", (long) new RecoveryScenario(cluster, workload).run());
     } else if (simulation.getSeed() % REPEATED_RECOVERY_SEED_INTERVAL == 0) {
       counters.put("abandoned rings", (long) new RepeatedRecoveryScenario(cluster, workload).run());
+    } else if (simulation.getSeed() % OLD_RECOVERY_SEED_INTERVAL == 6) {
+      simulation.runFor(random.nextLong(SECONDS.toNanos(5)));
+      counters.put("returned directories", (long) new RecoveryScenario(cluster, workload).run());
     }
     Optional<LifeCycleTraffic> lifeCycle =
         simulation.getSeed() % LIFE_CYCLE_SEED_INTERVAL == 1

@@ -283,12 +283,17 @@ public final class SimulatedNode {
   /** Starts a node that has exited with suspect records, as {@code --discard-suspect} does. */
   void startDiscardingSuspectRecords() {
     allowDiscardOfSuspectRecords();
+    cancelRetirement();
     start();
   }
 
-  /** The same, but from the next start on. */
+  /** Gives the next start {@code --discard-suspect}. */
   void allowDiscardOfSuspectRecords() {
     discardsSuspectRecords = true;
+  }
+
+  /** Lets the supervisor restart a node that has exited for good. */
+  void cancelRetirement() {
     isRetired = false;
   }
 

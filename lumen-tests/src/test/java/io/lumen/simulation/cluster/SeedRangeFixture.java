@@ -33,6 +33,7 @@ abstract class SeedRangeFixture {
           "life cycle RESET",
           "records replayed in shards",
           "workers of Java clients",
+          "exits with suspect records",
           "RESP reads",
           "HTTP writes",
           "faults at GET_WATERMARK",
