@@ -27,7 +27,9 @@ final class RequestSubmitter {
   /** The least charge of a record, for the memory with which a router orders it. */
   private static final int MIN_WRITE_BYTES = 128;
 
-  private static final ThreadLocal<SequentialWriteDetector> SEQUENTIAL_WRITE_DETECTOR =
+  /** Not static, because simulated clients share a thread, and must share no state. */
+  @SuppressWarnings("ThreadLocalUsage")
+  private final ThreadLocal<SequentialWriteDetector> sequentialWriteDetector =
       ThreadLocal.withInitial(SequentialWriteDetector::new);
 
   private final Backpressure writeBackpressure;
@@ -54,7 +56,7 @@ final class RequestSubmitter {
           .thenApply(refusals -> checkRole(startNanos, refusals));
     }
     AssignedWrite write = assignWorkers(records);
-    SequentialWriteDetector detector = SEQUENTIAL_WRITE_DETECTOR.get();
+    SequentialWriteDetector detector = sequentialWriteDetector.get();
     return write
         .startCalls(records.size(), detector.startWrite(records.size()))
         .whenComplete(
