@@ -1,8 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.protocol.Outcome;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +8,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Versions;
@@ -19,7 +17,9 @@ import io.lumen.storage.WriteResult;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -139,7 +139,12 @@ final class RollingUpgrade implements NodeListener {
     node.cancelRetirement();
     if (importingNodes.add(node)) {
       cluster.incrementCounter("exits with suspect records");
-      importRows(node, cluster.getDurability().recover(node).listRows(cluster.getMeters().getAll()));
+      // A reset marker needs level 4. Those of level 3 were on every home from the start.
+      importRows(
+          node,
+          cluster.getDurability().recover(node).listRows(cluster.getMeters().getAll()).stream()
+              .filter(row -> row.version().keyVersion.sequence() != Records.ABSENT)
+              .toList());
     }
   }
 
@@ -152,7 +157,8 @@ final class RollingUpgrade implements NodeListener {
             IMPORT_INTERVAL_NANOS,
             () -> {
               if (outcomes.isDone()
-                  && outcomes.join().stream().noneMatch(it -> it.isRefusal() || it == Outcome.TIMEOUT)) {
+                  && outcomes.join().stream()
+                      .noneMatch(it -> it.isRefusal() || it == Outcome.TIMEOUT)) {
                 importingNodes.remove(node);
                 node.allowDiscardOfSuspectRecords();
               } else {
