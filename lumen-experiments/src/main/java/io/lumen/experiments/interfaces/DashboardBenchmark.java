@@ -1,5 +1,10 @@
 package io.lumen.experiments.interfaces;
 
+import io.lumen.verify.Verifier;
+import io.lumen.client.AdminClient;
+import java.util.function.Supplier;
+import java.util.Set;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -33,7 +38,8 @@ import java.util.stream.Stream;
  *
  * <p>Arguments: the node PIDs, separated by commas, and then steps. {@code silence:N} writes N keys
  * with an old time, {@code count:V} counts with V viewers, {@code event} times the events of a
- * watch, and {@code feed:S} and {@code idle:S} follow the feed, or only wait, for S seconds.
+ * watch, and {@code feed:S} and {@code idle:S} follow the feed, or only wait, for S seconds. {@code counts:S} and {@code verify:S} repeat
+ * those for S seconds. {@link StepLatencies} adds the write latency to the printed lines.
  */
 public final class DashboardBenchmark {
   private static final Duration SILENCE = Duration.ofHours(1);
@@ -56,10 +62,7 @@ public final class DashboardBenchmark {
         Arrays.stream(arguments[0].split(","))
             .map(pid -> ProcessHandle.of(Long.parseLong(pid)).orElseThrow())
             .toList();
-    ClientOptions options =
-        ClientOptions.forSeeds(System.getenv("LUMEN_SEED"))
-            .withCredentials(Credentials.load(Path.of(System.getenv("LUMEN_CREDENTIALS"))));
-    try (LumenClient client = LumenClient.connect(options)) {
+    try (LumenClient client = LumenClient.connect(createOptions())) {
       var benchmark = new DashboardBenchmark(client, nodes);
       for (String step : Arrays.copyOfRange(arguments, 1, arguments.length)) {
         benchmark.measureStep(step);
@@ -76,6 +79,8 @@ public final class DashboardBenchmark {
         switch (words[0]) {
           case "silence" -> writeSilentKeys(number);
           case "count" -> countKeys(number);
+          case "counts" -> repeatStep(number, () -> countKeys(1));
+          case "verify" -> repeatStep(number, this::verifyReplicas);
           case "event" -> measureEventDelay();
           case "feed" -> followFeed(Duration.ofSeconds(number));
           case "idle" -> {
@@ -87,8 +92,28 @@ public final class DashboardBenchmark {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     double cpuSeconds = (sumCpuMillis() - startCpuMillis) / 1e3;
     System.out.printf(
-        "%s seconds=%.2f server_cpu_seconds=%.2f server_cores=%.2f %s%n",
-        step, seconds, cpuSeconds, cpuSeconds / seconds, result);
+        "%d %s seconds=%.2f server_cpu_seconds=%.2f server_cores=%.2f %s%n",
+        System.currentTimeMillis(), step, seconds, cpuSeconds, cpuSeconds / seconds, result);
+  }
+
+  private static String repeatStep(int seconds, Supplier<String> step) {
+    long endNanos = System.nanoTime() + SECONDS.toNanos(seconds);
+    List<String> results = new ArrayList<>();
+    do {
+      results.add(step.get());
+    } while (System.nanoTime() < endNanos);
+    return "runs=%d %s".formatted(results.size(), Set.copyOf(results));
+  }
+
+  private String verifyReplicas() {
+    try (var admin = new AdminClient(createOptions())) {
+      return "equal=" + new Verifier(admin, Duration.ofSeconds(5), _ -> {}).verifyCluster().isEqual();
+    }
+  }
+
+  private static ClientOptions createOptions() {
+    return ClientOptions.forSeeds(System.getenv("LUMEN_SEED"))
+        .withCredentials(Credentials.load(Path.of(System.getenv("LUMEN_CREDENTIALS"))));
   }
 
   private long sumCpuMillis() {
