@@ -33,7 +33,7 @@ import java.util.stream.Gatherers;
 /**
  * Compares the homes of one replica set while writes continue.
  *
- * <p>It compares digests page by page, and lists the keys of the intervals that differ. A key whose
+ * <p>It compares digests page by page, then those of the parts that differ, and lists the keys of the rest. A key whose
  * versions differ is only a suspect, because its write may be in flight. It is cleared once every
  * home holds at least the newest version that was listed; later writes do not raise that bar, so a
  * hot key is cleared too. A suspect that outlasts the settle time is a difference.
@@ -43,15 +43,17 @@ import java.util.stream.Gatherers;
  */
 final class ReplicaSetComparison {
   private static final int LIST_PAGE_RECORDS = 2000;
+
+  /** A write in flight has usually arrived by the second comparison, which costs an eighth. */
+  private static final int MAX_DIGEST_DEPTH = 2;
+
   private static final int MAX_SUSPECTS = 10_000;
   private static final Duration RECHECK_INTERVAL = Duration.ofMillis(50);
 
   private record Interval(long from, long to) {
-    /** Returns the interval from child {@code firstIndex} to child {@code lastIndex}. */
-    Interval getChildren(int firstIndex, int lastIndex) {
+    Interval getChild(int index) {
       return new Interval(
-          Positions.getChildStart(from, to, firstIndex),
-          Positions.getChildStart(from, to, lastIndex + 1));
+          Positions.getChildStart(from, to, index), Positions.getChildStart(from, to, index + 1));
     }
   }
 
@@ -99,12 +101,12 @@ final class ReplicaSetComparison {
   /** {@code ranges} belong to the replica set. */
   void compareHomes(List<PartitionRange> ranges) throws InterruptedException {
     for (PartitionRange range : ranges) {
-      compareKeyedDigests(new Interval(range.getStartPosition(), range.getEndPosition()));
+      compareKeyedDigests(new Interval(range.getStartPosition(), range.getEndPosition()), 0);
     }
     resolveSuspects();
   }
 
-  private void compareKeyedDigests(Interval range) throws InterruptedException {
+  private void compareKeyedDigests(Interval range, int depth) throws InterruptedException {
     for (long from = range.from(); from < range.to() && isComplete; ) {
       ByteBuffer body = new ByteSink().putLong(from).putLong(range.to()).toBuffer();
       List<ByteSource> replies =
@@ -112,10 +114,16 @@ final class ReplicaSetComparison {
       long[] ends = replies.stream().mapToLong(ByteSource::getLong).distinct().sorted().toArray();
       var page = new Interval(from, ends.length == 0 ? range.to() : ends[0]);
       Positions.checkInterval(from, page.to());
-      if (ends.length > 1) {
-        compareKeys(page);
+      List<Interval> parts =
+          ends.length > 1
+              ? List.of(page)
+              : readDifferingIndexes(replies).stream().map(page::getChild).toList();
+      if (depth == MAX_DIGEST_DEPTH || parts.size() == Positions.FANOUT) {
+        compareKeys(parts);
       } else {
-        compareKeys(page, readDifferingIndexes(replies));
+        for (Interval part : parts) {
+          compareKeyedDigests(part, depth + 1);
+        }
       }
       from = page.to();
     }
@@ -138,10 +146,9 @@ final class ReplicaSetComparison {
     return indexes;
   }
 
-  private void compareKeys(Interval parent, List<Integer> childIndexes)
-      throws InterruptedException {
-    if (!childIndexes.isEmpty()) {
-      compareKeys(parent.getChildren(childIndexes.getFirst(), childIndexes.getLast()));
+  private void compareKeys(List<Interval> parts) throws InterruptedException {
+    if (!parts.isEmpty()) {
+      compareKeys(new Interval(parts.getFirst().from(), parts.getLast().to()));
     }
   }
 

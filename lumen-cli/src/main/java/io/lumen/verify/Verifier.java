@@ -24,7 +24,7 @@ import java.util.stream.Gatherers;
 public final class Verifier {
   private static final int CONCURRENT_PART_COUNT = 16;
 
-  /** A reply waits for a commit, so a home needs several requests to stay busy. */
+  /** A home needs several requests in flight to stay busy. */
   private static final int MIN_PART_COUNT = 8;
 
   private static final int MAX_EXAMPLES = 100;

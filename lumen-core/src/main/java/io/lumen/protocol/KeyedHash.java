@@ -35,13 +35,23 @@ public final class KeyedHash implements VersionEncoder {
 
   /** Covers the key, the version and the value, whatever their encoding. */
   public long hashRecord(ByteBuffer buffer, int offset) {
-    int size = Records.getSize(buffer, offset);
-    if (Records.hasTrailer(buffer.getInt(offset))) {
-      var copy = new ByteSink(size);
-      Records.appendWithGeneration(copy, buffer, offset, Records.getGeneration(buffer, offset));
-      return hashEncoding(copy.getBuffer(), 0, copy.getSize());
+    return hashRecord(buffer, offset, new ByteSink(Records.getSize(buffer, offset)));
+  }
+
+  /** The same with a copy in the unpooled {@code sink}, whose array saves a buffer's checks. */
+  @SuppressWarnings("ByteBufferBackingArray") // An unpooled sink wraps a whole array.
+  public long hashRecord(ByteBuffer buffer, int offset, ByteSink sink) {
+    sink.clear();
+    int descriptor = buffer.getInt(offset);
+    if (Records.hasTrailer(descriptor)) {
+      Records.appendWithGeneration(sink, buffer, offset, Records.getGeneration(buffer, offset));
+    } else {
+      sink.put(buffer, offset, Records.decodeValueEnd(descriptor));
     }
-    return hashEncoding(buffer, offset, size);
+    byte[] bytes = sink.getBuffer().array();
+    return hasher.hashLongLongToLong(
+        hasher.hashBytesToLong(bytes, 0, Records.RECEIVE_TIME_OFFSET),
+        hasher.hashBytesToLong(bytes, Records.HEADER_BYTES, sink.getSize() - Records.HEADER_BYTES));
   }
 
   /** Covers the key, the version and the stored value hash, and reads no value. */
@@ -64,16 +74,6 @@ public final class KeyedHash implements VersionEncoder {
   public long hashCopy(ByteBuffer buffer, int offset) {
     return hasher.hashBytesToLong(
         buffer, offset, Records.getSize(buffer, offset), Records.BUFFER_ACCESS);
-  }
-
-  private long hashEncoding(ByteBuffer buffer, int offset, int size) {
-    return hasher.hashLongLongToLong(
-        hasher.hashBytesToLong(buffer, offset, Records.RECEIVE_TIME_OFFSET, Records.BUFFER_ACCESS),
-        hasher.hashBytesToLong(
-            buffer,
-            offset + Records.HEADER_BYTES,
-            size - Records.HEADER_BYTES,
-            Records.BUFFER_ACCESS));
   }
 
   /** Returns the value hash field of the record's keyed version entry. */

@@ -87,7 +87,11 @@ public final class RepairSource {
       long end = context.store.limitInterval(from, to, MAX_FETCH_RECORDS, MAX_FETCH_BYTES);
       var reply = new ByteSink().putLong(end);
       Arrays.stream(context.store.computeKeyedDigests(from, end, hash)).forEach(reply::putLong);
-      replyWhenFlushed(call, reply);
+      if (call.caller().getDiskId() == 0) { // A client only compares, so it needs no commit.
+        call.reply(reply.toBuffer());
+      } else {
+        replyWhenFlushed(call, reply);
+      }
     }
   }
 

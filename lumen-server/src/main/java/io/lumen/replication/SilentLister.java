@@ -1,5 +1,6 @@
 package io.lumen.replication;
 
+import java.util.stream.LongStream;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -162,33 +163,50 @@ public final class SilentLister {
       return isComplete;
     }
 
-    /** Ends within a partition only if that is too large, because such an end takes a sort. */
+    /**
+     * Plans parts for the share of matches in the previous step. It ends within a partition only if
+     * that is too large, because such an end takes a sort.
+     */
     private void runScanStep() {
       int matchCost = MATCH_COST * (1 + filter.getPatternLength() / PATTERN_BYTES_PER_MATCH);
       int maxPartRecords = MAX_STEP_COST / matchCost;
+      double matchShare = stepCount == 0 ? 1 : (double) stepMatchCount / (double) Math.max(1, stepRecordCount);
+      double recordCost = 1.0 / context.store.getScanThreadCount() + matchShare * matchCost;
       long targetRecords =
-          Math.max(MIN_STEP_RECORDS, context.store.getRecordCount() / STEPS_PER_PASS);
+          Math.min(
+              Math.max(MIN_STEP_RECORDS, context.store.getRecordCount() / STEPS_PER_PASS),
+              (long) (MAX_STEP_COST / recordCost));
+      LongStream.Builder bounds = LongStream.builder().add(end);
       stepRecordCount = 0;
       stepMatchCount = 0;
-      do {
-        int partition = Positions.getPartition(end);
-        long partitionEnd = Positions.getStart(partition + 1);
-        long partEnd = Math.min(to, partitionEnd);
-        long recordCount = context.store.countRecords(end, partEnd);
+      for (long position = end; position < to && stepRecordCount < targetRecords; ) {
+        long partEnd = Math.min(to, Positions.getStart(Positions.getPartition(position) + 1));
+        long recordCount = context.store.countRecords(position, partEnd);
         if (recordCount > maxPartRecords) {
-          partEnd = context.store.limitInterval(end, partEnd, maxPartRecords, Integer.MAX_VALUE);
+          partEnd = context.store.limitInterval(position, partEnd, maxPartRecords, Integer.MAX_VALUE);
           recordCount = maxPartRecords;
         }
-        context.store.visitSilent(end, partEnd, cutoff, this);
-        if (partEnd == partitionEnd) {
-          reply.endPartition(partition);
-        }
+        bounds.add(partEnd);
         stepRecordCount += recordCount;
-        end = partEnd;
-      } while (end < to
-          && !reply.isFull()
-          && stepRecordCount < targetRecords
-          && stepRecordCount + stepMatchCount * matchCost < MAX_STEP_COST);
+        position = partEnd;
+      }
+      visitParts(bounds.build().toArray(), matchCost);
+    }
+
+    private void visitParts(long[] bounds, int matchCost) {
+      context.store.visitSilent(
+          bounds,
+          stepRecordCount,
+          cutoff,
+          this,
+          index -> {
+            int partition = Positions.getPartition(end);
+            end = bounds[index + 1];
+            if (end == Positions.getStart(partition + 1)) {
+              reply.endPartition(partition);
+            }
+            return !reply.isFull() && stepMatchCount * matchCost < MAX_STEP_COST;
+          });
     }
 
     private Status checkRequest() {

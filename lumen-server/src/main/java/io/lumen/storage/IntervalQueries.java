@@ -117,25 +117,6 @@ final class IntervalQueries {
     visitInterval(from, to, createSlotVisitor(openCommit, visitor));
   }
 
-  /** See {@link RecordStore#visitSilent}. */
-  void visitSilent(
-      long from,
-      long to,
-      SilenceScanner scanner,
-      long cutoff,
-      long openCommit,
-      RecordVisitor visitor) {
-    ObjIntConsumer<SubTable> slotVisitor = createSlotVisitor(openCommit, visitor);
-    for (long position = table.skipEmptyPartitions(from); position < to; ) {
-      SubTable subTable = table.getSubTable(position);
-      int slotCount = collectSlots(subTable, from, to);
-      slotQuery = null;
-      int matchCount = scanner.filterSlots(subTable, slots, slotCount, cutoff);
-      visitSlots(subTable, matchCount, slotVisitor);
-      position = table.skipEmptyPartitions(subTable.getEnd());
-    }
-  }
-
   /** See {@link RecordStore#visitChanges}. */
   long visitChanges(
       long from,

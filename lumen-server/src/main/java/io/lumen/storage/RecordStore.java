@@ -1,5 +1,6 @@
 package io.lumen.storage;
 
+import java.util.function.IntPredicate;
 import io.lumen.network.Scheduler;
 import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.ConflictRule;
@@ -39,7 +40,7 @@ public final class RecordStore implements AutoCloseable {
   private final KeySpaces spaces;
   private final HighestTime highestTime;
   private final IntervalQueries intervals;
-  private final SilenceScanner silenceScanner;
+  private final ParallelScanner scanner;
   private final PartitionReclaimer reclaimer;
   private final TableCompactor compactor;
   private final MetadataTable metadata = new MetadataTable();
@@ -76,7 +77,7 @@ public final class RecordStore implements AutoCloseable {
     table = new RecordTable(allocator);
     tables = new SpaceTables(table, allocator);
     intervals = new IntervalQueries(table);
-    silenceScanner = new SilenceScanner(allocator);
+    scanner = new ParallelScanner(table, allocator, workers);
     reclaimer = new PartitionReclaimer(allocator, eventLoop);
     compactor = new TableCompactor(tables, allocator, reclaimer, memoryLimitBytes, eventLoop);
     LogRecovery recovery;
@@ -421,15 +422,7 @@ public final class RecordStore implements AutoCloseable {
 
   /** Like {@link #getChildDigests}, but reads and hashes every record of the interval. */
   public long[] computeKeyedDigests(long from, long to, KeyedHash hash) {
-    long[] digests = new long[Positions.FANOUT];
-    for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
-      int index = childIndex;
-      visit(
-          Positions.getChildStart(from, to, index),
-          Positions.getChildStart(from, to, index + 1),
-          (buffer, offset, commit) -> digests[index] ^= hash.hashRecord(buffer, offset));
-    }
-    return digests;
+    return scanner.computeKeyedDigests(from, to, countRecords(from, to), hash);
   }
 
   /**
@@ -466,9 +459,20 @@ public final class RecordStore implements AutoCloseable {
     intervals.visit(from, to, log.getOpenCommit(), visitor);
   }
 
-  /** The same for only the tombstones, and the records with a time at or before {@code cutoff}. */
-  public void visitSilent(long from, long to, long cutoff, RecordVisitor visitor) {
-    intervals.visitSilent(from, to, silenceScanner, cutoff, log.getOpenCommit(), visitor);
+  /**
+   * The same for only the tombstones, and the records with a time at or before {@code cutoff}, in
+   * the parts between successive {@code bounds}. Those have about {@code recordCount} records.
+   *
+   * @param partListener gets the index of each visited part, and returns whether to continue
+   */
+  public void visitSilent(
+      long[] bounds, long recordCount, long cutoff, RecordVisitor visitor, IntPredicate partListener) {
+    scanner.visitSilent(bounds, recordCount, cutoff, log.getOpenCommit(), visitor, partListener);
+  }
+
+  /** Returns how many threads may share {@link #visitSilent}'s search. */
+  public int getScanThreadCount() {
+    return scanner.getThreadCount();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.lumen.experiments.interfaces;
 
+import io.lumen.verify.Verification;
 import io.lumen.verify.Verifier;
 import io.lumen.client.AdminClient;
 import java.util.function.Supplier;
@@ -107,7 +108,8 @@ public final class DashboardBenchmark {
 
   private String verifyReplicas() {
     try (var admin = new AdminClient(createOptions())) {
-      return "equal=" + new Verifier(admin, Duration.ofSeconds(5), _ -> {}).verifyCluster().isEqual();
+      Verification result = new Verifier(admin, Duration.ofSeconds(5), _ -> {}).verifyCluster();
+      return result.isEqual() ? "equal" : "%.400s".formatted(result);
     }
   }
 
