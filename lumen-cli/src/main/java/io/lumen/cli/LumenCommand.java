@@ -99,11 +99,7 @@ public final class LumenCommand {
   private LumenCommand() {}
 
   public static void main(String[] arguments) throws IOException {
-    // Modelling the other commands would cost each node start-up time, and memory for its lifetime.
-    CommandLine parser =
-        arguments.length > 0 && arguments[0].equals("node")
-            ? configureParser(new CommandLine(new RootOptions()).addSubcommand(new NodeCommand()))
-            : createCommandLine();
+    CommandLine parser = createParser(arguments.length > 0 ? arguments[0] : "");
     if (!hasUtf8Arguments(arguments)) {
       System.err.println(
           "lumen: an argument is not valid UTF-8; convert it, or use RESP, HTTP or 'lumen import' for other bytes");
@@ -115,6 +111,16 @@ public final class LumenCommand {
       exitCode = exitCode == ExitCode.OK ? ExitCode.SOFTWARE : exitCode;
     }
     System.exit(exitCode);
+  }
+
+  /** Modelling the other commands would cost start-up time, and a node memory for its lifetime. */
+  private static CommandLine createParser(String commandName) {
+    for (Class<?> type : LumenCommand.class.getAnnotation(Command.class).subcommands()) {
+      if (type.getAnnotation(Command.class).name().equals(commandName)) {
+        return configureParser(new CommandLine(new RootOptions()).addSubcommand(type));
+      }
+    }
+    return createCommandLine();
   }
 
   /** The JVM decodes each invalid byte as U+FFFD, which a valid argument may contain too. */

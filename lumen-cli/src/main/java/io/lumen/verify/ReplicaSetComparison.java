@@ -33,10 +33,11 @@ import java.util.stream.Gatherers;
 /**
  * Compares the homes of one replica set while writes continue.
  *
- * <p>It compares digests page by page, then those of the parts that differ, and lists the keys of the rest. A key whose
- * versions differ is only a suspect, because its write may be in flight. It is cleared once every
- * home holds at least the newest version that was listed; later writes do not raise that bar, so a
- * hot key is cleared too. A suspect that outlasts the settle time is a difference.
+ * <p>It compares digests page by page, then those of the parts that differ, and lists the keys of
+ * the rest. A key whose versions differ is only a suspect, because its write may be in flight. It
+ * is cleared once every home holds at least the newest version that was listed; later writes do not
+ * raise that bar, so a hot key is cleared too. A suspect that outlasts the settle time is a
+ * difference.
  *
  * <p>The homes hash all their records with a {@link KeyedHash}, because a writer can construct
  * records that cancel in the stored digests, and values with equal hashes.

@@ -150,6 +150,22 @@ class ReplicaSetComparisonTest {
   }
 
   @Test
+  void listsNoKeysForAWriteThatArrivesBeforeTheSecondComparison() throws InterruptedException {
+    fillHomes(homes, "meter-", 500);
+    homes.getFirst().put("meter-7", 6, "w");
+    beforeRequest =
+        _ -> {
+          // Each of the two ranges begins with one request to each home.
+          if (requestTypes.size() > 2 * homes.size()) {
+            homes.forEach(home -> home.put("meter-7", 6, "w"));
+          }
+        };
+
+    assertThat(compareHomes(Duration.ZERO).getDifferences()).isEmpty();
+    assertThat(requestTypes).containsOnly(FrameType.GET_KEYED_DIGESTS).hasSize(3 * homes.size());
+  }
+
+  @Test
   void listsNoKeysOfEqualHomes() throws InterruptedException {
     fillHomes(homes, "meter-", 5000);
 

@@ -1,5 +1,7 @@
 package io.lumen.replication;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.lumen.feed.ChangeRequest;
 import io.lumen.peer.Call;
 import io.lumen.peer.EpochFence;
@@ -17,70 +19,101 @@ import java.nio.ByteBuffer;
 /**
  * Answers LIST_CHANGES as one home. It keeps nothing for the consumer.
  *
- * <p>Invariant: a reply with status OK is a vote on each listed version, which is durable. Its
- * commit was durable before the scan.
+ * <p>Invariant: a reply with status OK is a vote on each listed version, which is durable. Every
+ * step has passed the epoch fence. Its commit was durable before the scan.
  */
 public final class ChangeLister {
   /** It counts whole records, so it also bounds what a read of the listed keys returns. */
   private static final int MAX_RECORD_BYTES = 512 << 10;
+
+  /** A step takes about 0.25 ms. */
+  private static final int MAX_STEP_RECORDS = 512;
+
+  private static final int MAX_STEPS_PER_LISTING = 8;
+  private static final long STEP_DELAY_NANOS = MICROSECONDS.toNanos(50);
 
   private static final int COMMIT_OFFSET = Long.BYTES;
   private static final int IS_FULL_OFFSET = 2 * Long.BYTES;
 
   private final NodeContext context;
   private final ListingAdmission admission;
+  private final ListingQueue listings;
 
   public ChangeLister(
       NodeContext context, VotingState voting, EpochFence epochFence, long maxQueuedBytes) {
     this.context = context;
     admission = new ListingAdmission(context, voting, epochFence, maxQueuedBytes);
+    listings = new ListingQueue(context.scheduler, STEP_DELAY_NANOS, STEP_DELAY_NANOS);
   }
 
   public void handleListChanges(Call call, Frame frame) {
-    ChangeRequest request = ChangeRequest.decode(new ByteSource(frame.body()));
-    Status status = admission.checkListing(call, frame, request.from(), request.to());
-    if (status != Status.OK) {
-      call.replyPaced(status);
-      return;
-    }
-    var reply = new Reply(request);
-    long commit = context.store.getPublishedCommit();
-    long end =
-        context.store.visitChanges(
-            request.from(),
-            request.to(),
-            request.afterCommit(),
-            request.maxCount(),
-            MAX_RECORD_BYTES,
-            reply);
-    boolean isFull =
-        2 * reply.visitedCount > request.maxCount() || 2 * reply.visitedBytes > MAX_RECORD_BYTES;
-    reply
-        .sink
-        .getBuffer()
-        .putLong(0, end)
-        .putLong(COMMIT_OFFSET, commit)
-        .put(IS_FULL_OFFSET, (byte) (isFull ? 1 : 0));
-    context.committer.runWhenDurable(
-        reply.requiredCommit,
-        reply.sink.getSize(),
-        () -> {
-          call.replyPaced(Status.OK, reply.sink.toBuffer());
-          reply.sink.release();
-        });
+    listings.addListing(call, new Reply(call, frame.copy()));
   }
 
-  private static final class Reply implements RecordVisitor {
-    final ByteSink sink = new ByteSink(1 << 10, true).putLong(0).putLong(0).putBoolean(false);
-    final boolean hasValues;
-    final GlobPattern pattern;
-    long requiredCommit;
-    int visitedCount;
-    long visitedBytes;
+  private final class Reply implements ListingQueue.Listing, RecordVisitor {
+    private final Call call;
+    private final Frame frame;
+    private final ChangeRequest request;
+    private final GlobPattern pattern;
+    private final long deadlineNanos;
+    private final ByteSink sink =
+        new ByteSink(1 << 10, true).putLong(0).putLong(0).putBoolean(false);
+    private long end;
+    private int stepCount;
+    private long requiredCommit;
+    private int visitedCount;
+    private int visitedBytes;
 
-    Reply(ChangeRequest request) {
-      hasValues = request.hasValues();
+    Reply(Call call, Frame frame) {
+      this.call = call;
+      this.frame = frame;
+      request = ChangeRequest.decode(new ByteSource(frame.body()));
       pattern = new GlobPattern(request.pattern());
+      deadlineNanos = context.scheduler.getNanos() + frame.getRemainingNanos();
+      end = request.from();
+    }
+
+    @Override
+    public boolean runStep() {
+      Status status =
+          admission.checkListing(call, frame, request.from(), request.to(), deadlineNanos);
+      if (status != Status.OK) {
+        call.replyPaced(status);
+        sink.release();
+        return true;
+      }
+      if (stepCount++ == 0) {
+        sink.getBuffer().putLong(COMMIT_OFFSET, context.store.getPublishedCommit());
+      }
+      end =
+          context.store.visitChanges(
+              end,
+              request.to(),
+              request.afterCommit(),
+              Math.min(MAX_STEP_RECORDS, request.maxCount() - visitedCount),
+              MAX_RECORD_BYTES - visitedBytes,
+              this);
+      boolean isComplete =
+          end == request.to()
+              || stepCount == MAX_STEPS_PER_LISTING
+              || visitedCount >= request.maxCount()
+              || visitedBytes > MAX_RECORD_BYTES * 3 / 4;
+      if (isComplete) {
+        sendReply();
+      }
+      return isComplete;
+    }
+
+    private void sendReply() {
+      boolean isFull = 2 * visitedCount > request.maxCount() || 2 * visitedBytes > MAX_RECORD_BYTES;
+      sink.getBuffer().putLong(0, end).put(IS_FULL_OFFSET, (byte) (isFull ? 1 : 0));
+      context.committer.runWhenDurable(
+          requiredCommit,
+          sink.getSize(),
+          () -> {
+            call.replyPaced(Status.OK, sink.toBuffer());
+            sink.release();
+          });
     }
 
     @Override
@@ -89,7 +122,7 @@ public final class ChangeLister {
       visitedBytes += Records.getSize(buffer, offset);
       if (!pattern.matchesRecord(buffer, offset)) {
         return;
-      } else if (hasValues) {
+      } else if (request.hasValues()) {
         Records.appendCopy(sink, buffer, offset);
       } else {
         Records.appendVersion(sink, buffer, offset);

@@ -11,7 +11,7 @@ import io.lumen.protocol.Status;
 /** Decides whether this home may vote on the versions of an interval now. */
 record ListingAdmission(
     NodeContext context, VotingState voting, EpochFence epochFence, long maxQueuedBytes) {
-  Status checkListing(Call call, Frame request, long from, long to) {
+  Status checkListing(Call call, Frame request, long from, long to, long deadlineNanos) {
     Status status = epochFence.checkInterval(request, from, to);
     if (status != Status.OK) {
       return status;
@@ -19,7 +19,8 @@ record ListingAdmission(
       return Status.NOT_VOTING;
     }
     boolean isOverloaded =
-        context.committer.isSaturated()
+        context.scheduler.getNanos() - deadlineNanos >= 0
+            || context.committer.isSaturated()
             || context.seals.blocksListing(from, to)
             || call.connection().getQueuedBytes() > maxQueuedBytes;
     return isOverloaded ? Status.OVERLOADED : Status.OK;

@@ -1,6 +1,5 @@
 package io.lumen.replication;
 
-import java.util.stream.LongStream;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -19,7 +18,7 @@ import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.Status;
 import io.lumen.storage.RecordVisitor;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.stream.LongStream;
 
 /**
  * Answers LIST_SILENT and SUMMARIZE_SILENT as one home: finds the keys at the start of an interval
@@ -51,59 +50,26 @@ public final class SilentLister {
   private static final long MAX_STEP_DELAY_NANOS = MILLISECONDS.toNanos(4);
   private static final int MAX_STEPS_PER_LISTING = 32;
   private static final int MAX_LISTED_RECORDS = 4096;
-  private static final int MAX_WAITING_LISTINGS = 256;
 
   /** Matching a key against this many bytes of a pattern adds {@link #MATCH_COST} again. */
   private static final int PATTERN_BYTES_PER_MATCH = 16;
 
   private final NodeContext context;
   private final ListingAdmission admission;
-  private final ArrayDeque<Listing> listings = new ArrayDeque<>();
+  private final ListingQueue listings;
 
   public SilentLister(
       NodeContext context, VotingState voting, EpochFence epochFence, long maxQueuedBytes) {
     this.context = context;
     admission = new ListingAdmission(context, voting, epochFence, maxQueuedBytes);
+    listings = new ListingQueue(context.scheduler, MIN_STEP_DELAY_NANOS, MAX_STEP_DELAY_NANOS);
   }
 
   public void handleListSilent(Call call, Frame frame) {
-    var listing = new Listing(call, frame.copy());
-    if (listings.size() == MAX_WAITING_LISTINGS) {
-      call.replyPaced(Status.OVERLOADED);
-      return;
-    }
-    listings.add(listing);
-    if (listings.size() == 1) {
-      context.scheduler.schedule(MIN_STEP_DELAY_NANOS, this::runStep);
-    }
+    listings.addListing(call, new Listing(call, frame.copy()));
   }
 
-  private void runStep() {
-    long startNanos = context.scheduler.getNanos();
-    Listing listing = listings.element();
-    if (listing.advance()) {
-      listings.remove();
-    }
-    if (!listings.isEmpty()) {
-      long delayNanos =
-          startNanos
-              + computeStepPeriodNanos(listing.stepRecordCount)
-              - context.scheduler.getNanos();
-      context.scheduler.schedule(
-          Math.clamp(delayNanos, MIN_STEP_DELAY_NANOS, MAX_STEP_DELAY_NANOS), this::runStep);
-    }
-  }
-
-  private long computeStepPeriodNanos(long stepRecordCount) {
-    long passCount = Math.ceilDiv(listings.size(), LISTINGS_PER_CLIENT);
-    return context.store.getLiveTraffic().isIdle()
-        ? 0
-        : TABLE_PASS_NANOS
-            * stepRecordCount
-            / Math.max(1, passCount * context.store.getRecordCount());
-  }
-
-  private final class Listing implements RecordVisitor {
+  private final class Listing implements ListingQueue.Listing, RecordVisitor {
     private final Call call;
     private final Frame request;
     private final long from;
@@ -144,9 +110,19 @@ public final class SilentLister {
       end = from;
     }
 
-    /** Runs one step, and returns whether the request is answered. */
-    boolean advance() {
-      Status status = checkRequest();
+    @Override
+    public long computeStepPeriodNanos(int listingCount) {
+      long passCount = Math.ceilDiv(listingCount, LISTINGS_PER_CLIENT);
+      return context.store.getLiveTraffic().isIdle()
+          ? 0
+          : TABLE_PASS_NANOS
+              * stepRecordCount
+              / Math.max(1, passCount * context.store.getRecordCount());
+    }
+
+    @Override
+    public boolean runStep() {
+      Status status = admission.checkListing(call, request, from, to, deadlineNanos);
       if (status != Status.OK) {
         call.replyPaced(status);
         return true;
@@ -170,7 +146,8 @@ public final class SilentLister {
     private void runScanStep() {
       int matchCost = MATCH_COST * (1 + filter.getPatternLength() / PATTERN_BYTES_PER_MATCH);
       int maxPartRecords = MAX_STEP_COST / matchCost;
-      double matchShare = stepCount == 0 ? 1 : (double) stepMatchCount / (double) Math.max(1, stepRecordCount);
+      double matchShare =
+          stepCount == 0 ? 1 : (double) stepMatchCount / (double) Math.max(1, stepRecordCount);
       double recordCost = 1.0 / context.store.getScanThreadCount() + matchShare * matchCost;
       long targetRecords =
           Math.min(
@@ -183,7 +160,8 @@ public final class SilentLister {
         long partEnd = Math.min(to, Positions.getStart(Positions.getPartition(position) + 1));
         long recordCount = context.store.countRecords(position, partEnd);
         if (recordCount > maxPartRecords) {
-          partEnd = context.store.limitInterval(position, partEnd, maxPartRecords, Integer.MAX_VALUE);
+          partEnd =
+              context.store.limitInterval(position, partEnd, maxPartRecords, Integer.MAX_VALUE);
           recordCount = maxPartRecords;
         }
         bounds.add(partEnd);
@@ -207,13 +185,6 @@ public final class SilentLister {
             }
             return !reply.isFull() && stepMatchCount * matchCost < MAX_STEP_COST;
           });
-    }
-
-    private Status checkRequest() {
-      Status status = admission.checkListing(call, request, from, to);
-      return status == Status.OK && context.scheduler.getNanos() - deadlineNanos >= 0
-          ? Status.OVERLOADED
-          : status;
     }
 
     @Override

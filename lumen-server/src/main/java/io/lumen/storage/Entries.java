@@ -92,6 +92,11 @@ final class Entries {
     return isCopied(entry) ? 0 : openCommit - getAge(entry, openCommit);
   }
 
+  /** Returns the commits from {@code baseEntry}, whose address is 0, to {@code entry}. */
+  static long subtractCommits(long entry, long baseEntry) {
+    return (entry - baseEntry) >>> COMMIT_SHIFT;
+  }
+
   private static long getAge(long entry, long openCommit) {
     return (openCommit - (entry >>> COMMIT_SHIFT)) & COMMIT_MASK;
   }

@@ -1,7 +1,7 @@
 package io.lumen.storage;
 
-import io.lumen.protocol.ByteSink;
 import io.lumen.network.WorkerThreads;
+import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -62,7 +62,8 @@ final class ParallelScanner {
         entriesByPart.length,
         recordCount,
         (scanner, index) ->
-            entriesByPart[index] = scanner.findSilentEntries(bounds[index], bounds[index + 1], cutoff));
+            entriesByPart[index] =
+                scanner.findSilentEntries(bounds[index], bounds[index + 1], cutoff));
     for (int index = 0; index < entriesByPart.length; index++) {
       getScanner(0).visitEntries(entriesByPart[index], openCommit, visitor);
       if (!partListener.test(index)) {

@@ -1,6 +1,5 @@
 package io.lumen.storage;
 
-import java.util.function.IntPredicate;
 import io.lumen.network.Scheduler;
 import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.ConflictRule;
@@ -13,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -466,7 +466,11 @@ public final class RecordStore implements AutoCloseable {
    * @param partListener gets the index of each visited part, and returns whether to continue
    */
   public void visitSilent(
-      long[] bounds, long recordCount, long cutoff, RecordVisitor visitor, IntPredicate partListener) {
+      long[] bounds,
+      long recordCount,
+      long cutoff,
+      RecordVisitor visitor,
+      IntPredicate partListener) {
     scanner.visitSilent(bounds, recordCount, cutoff, log.getOpenCommit(), visitor, partListener);
   }
 

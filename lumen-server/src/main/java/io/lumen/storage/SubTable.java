@@ -268,10 +268,16 @@ final class SubTable {
   /** Like {@link #collectSlots}, for the entries that pass {@code filter}. */
   int collectChangedSlots(long from, long to, ChangeFilter filter, int[] slots) {
     prefetchSlots();
+    // The lines take the last quarter of the array, which the slots reach only after them.
+    int firstIndex = getSlotCount() - getSlotCount() / SLOTS_PER_LINE;
+    int endIndex = collectRecentLines(filter, slots, firstIndex);
     int changedCount = 0;
-    for (int slot = 0, slotCount = getSlotCount(); slot < slotCount; slot++) {
-      slots[changedCount] = slot;
-      changedCount += filter.countMatch(getEntry(slot));
+    for (int index = firstIndex; index < endIndex; index++) {
+      int firstSlot = slots[index];
+      for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_LINE; slot++) {
+        slots[changedCount] = slot;
+        changedCount += filter.countMatch(getEntry(slot));
+      }
     }
     int count = 0;
     for (int index = 0; index < changedCount; index++) {
@@ -281,6 +287,25 @@ final class SubTable {
       }
     }
     return count;
+  }
+
+  /**
+   * Writes the first slot of each cache line that may pass {@code filter} to {@code lines}, from
+   * {@code index} on, and returns the next index. This takes half as long as the exact test.
+   */
+  private int collectRecentLines(ChangeFilter filter, int[] lines, int index) {
+    long firstEntry = Entries.create(0, filter.afterCommit() + 1);
+    long commitCount = filter.openCommit() - filter.afterCommit();
+    for (int slot = 0, slotCount = getSlotCount(); slot < slotCount; slot += SLOTS_PER_LINE) {
+      long isRecent =
+          (Entries.subtractCommits(getEntry(slot), firstEntry) - commitCount)
+              | (Entries.subtractCommits(getEntry(slot + 1), firstEntry) - commitCount)
+              | (Entries.subtractCommits(getEntry(slot + 2), firstEntry) - commitCount)
+              | (Entries.subtractCommits(getEntry(slot + 3), firstEntry) - commitCount);
+      lines[index] = slot;
+      index += (int) (isRecent >>> (Long.SIZE - 1));
+    }
+    return index;
   }
 
   /** A loop with no call in it, so that the compiler keeps the fields in registers. */

@@ -1,14 +1,9 @@
 package io.lumen.experiments.interfaces;
 
-import io.lumen.verify.Verification;
-import io.lumen.verify.Verifier;
-import io.lumen.client.AdminClient;
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.client.AdminClient;
 import io.lumen.client.ChangePage;
 import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
@@ -18,17 +13,22 @@ import io.lumen.client.SilentCount;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
 import io.lumen.security.Credentials;
+import io.lumen.verify.Verification;
+import io.lumen.verify.Verifier;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,8 +39,9 @@ import java.util.stream.Stream;
  *
  * <p>Arguments: the node PIDs, separated by commas, and then steps. {@code silence:N} writes N keys
  * with an old time, {@code count:V} counts with V viewers, {@code event} times the events of a
- * watch, and {@code feed:S} and {@code idle:S} follow the feed, or only wait, for S seconds. {@code counts:S} and {@code verify:S} repeat
- * those for S seconds. {@link StepLatencies} adds the write latency to the printed lines.
+ * watch, and {@code feed:S} and {@code idle:S} follow the feed, or only wait, for S seconds. {@code
+ * counts:S} and {@code verify:S} repeat those for S seconds. {@link StepLatencies} adds the write
+ * latency to the printed lines.
  */
 public final class DashboardBenchmark {
   private static final Duration SILENCE = Duration.ofHours(1);
