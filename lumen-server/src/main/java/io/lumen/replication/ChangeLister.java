@@ -11,6 +11,8 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.GlobPattern;
+import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
 import io.lumen.storage.RecordVisitor;
@@ -26,10 +28,15 @@ public final class ChangeLister {
   /** It counts whole records, so it also bounds what a read of the listed keys returns. */
   private static final int MAX_RECORD_BYTES = 512 << 10;
 
-  /** A step takes about 0.25 ms. */
-  private static final int MAX_STEP_RECORDS = 512;
+  /**
+   * A step takes about 0.25 ms. It covers as many whole partitions as should have this many
+   * changes, because an end within a partition takes a sort and a second scan.
+   */
+  private static final int TARGET_STEP_RECORDS = 512;
 
-  private static final int MAX_STEPS_PER_LISTING = 8;
+  private static final int MAX_STEP_RECORDS = 3 * TARGET_STEP_RECORDS;
+  private static final int MAX_STEP_GROWTH_FACTOR = 16;
+  private static final int MAX_STEPS_PER_LISTING = 10;
   private static final long STEP_DELAY_NANOS = MICROSECONDS.toNanos(50);
 
   private static final int COMMIT_OFFSET = Long.BYTES;
@@ -60,6 +67,7 @@ public final class ChangeLister {
         new ByteSink(1 << 10, true).putLong(0).putLong(0).putBoolean(false);
     private long end;
     private int stepCount;
+    private int stepPartitionCount = 1;
     private long requiredCommit;
     private int visitedCount;
     private int visitedBytes;
@@ -85,14 +93,7 @@ public final class ChangeLister {
       if (stepCount++ == 0) {
         sink.getBuffer().putLong(COMMIT_OFFSET, context.store.getPublishedCommit());
       }
-      end =
-          context.store.visitChanges(
-              end,
-              request.to(),
-              request.afterCommit(),
-              Math.min(MAX_STEP_RECORDS, request.maxCount() - visitedCount),
-              MAX_RECORD_BYTES - visitedBytes,
-              this);
+      visitNextPartitions();
       boolean isComplete =
           end == request.to()
               || stepCount == MAX_STEPS_PER_LISTING
@@ -102,6 +103,26 @@ public final class ChangeLister {
         sendReply();
       }
       return isComplete;
+    }
+
+    private void visitNextPartitions() {
+      int firstPartition = Positions.getPartition(end);
+      int previousCount = visitedCount;
+      end =
+          context.store.visitChanges(
+              end,
+              Math.min(
+                  request.to(),
+                  Positions.getStart(
+                      Math.min(Partitions.COUNT, firstPartition + stepPartitionCount))),
+              request.afterCommit(),
+              Math.min(MAX_STEP_RECORDS, request.maxCount() - visitedCount),
+              MAX_RECORD_BYTES - visitedBytes,
+              this);
+      int partitionCount = Positions.getPartition(end) - firstPartition;
+      int recordCount =
+          Math.max(visitedCount - previousCount, TARGET_STEP_RECORDS / MAX_STEP_GROWTH_FACTOR);
+      stepPartitionCount = Math.max(1, partitionCount * TARGET_STEP_RECORDS / recordCount);
     }
 
     private void sendReply() {

@@ -1,26 +1,22 @@
 package io.lumen.storage;
 
-import java.nio.ByteOrder;
-import java.util.stream.IntStream;
-import io.lumen.protocol.Records;
-import io.lumen.protocol.KeyedHash;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.network.WorkerThreads;
+import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.simulation.BlockingScheduler;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ParallelScannerTest {
   private static final int BATCH_SIZE = 1000;
@@ -84,7 +80,13 @@ class ParallelScannerTest {
         records.add(key, generation, 1, new byte[random.nextInt(300)]);
       }
     }
-    RecordBatch batch = new RecordBatch().wrapRecords(records.getBuffer().slice(0, records.getByteCount()).order(ByteOrder.LITTLE_ENDIAN));
+    RecordBatch batch =
+        new RecordBatch()
+            .wrapRecords(
+                records
+                    .getBuffer()
+                    .slice(0, records.getByteCount())
+                    .order(ByteOrder.LITTLE_ENDIAN));
     assertThat(store.write(batch, true, new WriteResult[BATCH_SIZE])).isZero();
   }
 }
