@@ -2,6 +2,7 @@ import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
+import io.lumen.routing.RouterConfig;
 import io.lumen.security.Credentials;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import jdk.internal.misc.Unsafe;
 import org.HdrHistogram.Recorder;
 
 /**
@@ -26,6 +28,9 @@ public class RecoveryLoad {
   private static int valueBytes;
 
   public static void main(String[] arguments) throws Exception {
+    if (Boolean.parseBoolean(System.getProperty("forwarded"))) {
+      disableDirectLinks();
+    }
     var options =
         ClientOptions.forSeeds(arguments[0])
             .withCredentials(Credentials.load(Path.of(arguments[1])));
@@ -40,6 +45,13 @@ public class RecoveryLoad {
         overwriteKeys(client, Math.max(1, writesPerSecond / 1000));
       }
     }
+  }
+
+  /** No public option selects the forwarded path, which a cluster of three nodes never needs. */
+  private static void disableDirectLinks() {
+    Unsafe unsafe = Unsafe.getUnsafe();
+    long offset = unsafe.objectFieldOffset(RouterConfig.class, "maxDirectLinks");
+    unsafe.putInt(RouterConfig.DEFAULT, offset, 0);
   }
 
   private static void saveKeys(LumenClient client) throws InterruptedException {

@@ -169,8 +169,11 @@ public record Frame(
 
   /** Returns a frame that owns its body, and so outlives the callback that delivered this one. */
   public Frame copy() {
-    ByteBuffer ownedBody = new ByteSink(body.remaining()).put(body).toBuffer();
+    return withBody(new ByteSink(body.remaining()).put(body).toBuffer());
+  }
+
+  public Frame withBody(ByteBuffer newBody) {
     return new Frame(
-        type, status, requestId, epoch, requiredEpoch, durableCommit, allowance, ownedBody);
+        type, status, requestId, epoch, requiredEpoch, durableCommit, allowance, newBody);
   }
 }

@@ -1,5 +1,6 @@
 package io.lumen.protocol;
 
+import com.dynatrace.hash4j.hashing.ByteAccess;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.ByteBuffer;
@@ -56,24 +57,34 @@ public final class KeyedHash implements VersionEncoder {
 
   /** Covers the key, the version and the stored value hash, and reads no value. */
   public long hashVersion(ByteBuffer buffer, int offset) {
+    return hashVersion(buffer, offset, Records.BUFFER_ACCESS);
+  }
+
+  /** The same for a record that {@code access} reads. */
+  public <T> long hashVersion(T data, long offset, ByteAccess<T> access) {
+    int descriptor = access.getInt(data, offset);
     long keyHash =
         hasher.hashBytesToLong(
-            buffer,
-            offset + Records.HEADER_BYTES,
-            Records.getKeyLength(buffer, offset),
-            Records.BUFFER_ACCESS);
+            data, offset + Records.HEADER_BYTES, Records.decodeKeyLength(descriptor), access);
+    long trailer =
+        Records.hasGenerationTrailer(descriptor)
+            ? access.getLong(data, offset + Records.decodeValueEnd(descriptor))
+            : 0;
     long lifeCycle =
-        Records.getGeneration(buffer, offset) << 1 | (Records.isTombstone(buffer, offset) ? 1 : 0);
+        Records.decodeGeneration(descriptor, trailer) << 1
+            | (Records.decodeTombstone(descriptor) ? 1 : 0);
     return hasher.hashLongLongLongToLong(
         keyHash ^ lifeCycle,
-        Records.getSequence(buffer, offset),
-        Records.getValueHash(buffer, offset));
+        access.getLong(data, offset + Records.SEQUENCE_OFFSET),
+        access.getLong(data, offset + Records.VALUE_HASH_OFFSET));
   }
 
   /** Covers every byte of the record, so also its receive time. */
   public long hashCopy(ByteBuffer buffer, int offset) {
-    return hasher.hashBytesToLong(
-        buffer, offset, Records.getSize(buffer, offset), Records.BUFFER_ACCESS);
+    int size = Records.getSize(buffer, offset);
+    return buffer.hasArray()
+        ? hasher.hashBytesToLong(buffer.array(), buffer.arrayOffset() + offset, size)
+        : hasher.hashBytesToLong(buffer, offset, size, Records.BUFFER_ACCESS);
   }
 
   /** Returns the value hash field of the record's keyed version entry. */

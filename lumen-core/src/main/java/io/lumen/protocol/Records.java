@@ -102,7 +102,10 @@ public final class Records {
 
   /** Returns the encoded size, header included. */
   public static int getSize(ByteBuffer buffer, int offset) {
-    int descriptor = buffer.getInt(offset);
+    return decodeSize(buffer.getInt(offset));
+  }
+
+  public static int decodeSize(int descriptor) {
     return decodeValueEnd(descriptor) + (hasTrailer(descriptor) ? TRAILER_BYTES : 0);
   }
 

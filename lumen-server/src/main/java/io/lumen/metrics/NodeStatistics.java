@@ -49,6 +49,10 @@ public final class NodeStatistics implements RequestMetrics {
   public long repairBytesSent;
 
   public long repairRecordsSent;
+
+  /** The stored records that pulls have read, as puller and as source. */
+  public long repairRecordsScanned;
+
   public long repairRoundCount;
 
   /** Handshakes and requests whose token or cluster secret this node rejected. */

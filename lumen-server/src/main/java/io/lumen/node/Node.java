@@ -116,6 +116,9 @@ public final class Node implements StatusSource {
   private final Router router;
   private final NodeLifecycle lifecycle;
 
+  /** The part of the event loop's load that is not repair. */
+  private volatile double liveLoadFraction = 1;
+
   public Node(
       NodeConfig config,
       RouterConfig routerConfig,
@@ -292,12 +295,17 @@ public final class Node implements StatusSource {
 
   /** Lets the node send less often on a busy machine. Callable from any thread. */
   public void recordCpuLoad(double load) {
-    context.pacer.recordCpuLoad(load);
+    context.pacer.recordCpuLoad(load * liveLoadFraction);
   }
 
-  /** See {@link io.lumen.peer.PacketBudget#recordSample}. */
+  /**
+   * See {@link io.lumen.peer.PacketBudget#recordSample}. Repair takes only spare time, so its load
+   * delays no packet.
+   */
   public void recordEventLoopLoad(double utilization, double cpuShare) {
-    context.credits.packetBudget.recordSample(utilization, cpuShare);
+    double liveUtilization = context.steps.recordLoad(utilization, catchUp.getUrgency());
+    liveLoadFraction = utilization > 0 ? liveUtilization / utilization : 1;
+    context.credits.packetBudget.recordSample(liveUtilization, cpuShare);
   }
 
   /** Begins a graceful stop: requests go to other coordinators, while this node still votes. */

@@ -18,6 +18,7 @@ public final class NodeContext {
   public final Committer committer;
   public final Pacer pacer;
   public final Credits credits;
+  public final StepQueue steps;
   public final NodeStatistics statistics = new NodeStatistics();
   public final CopyCounts copyCounts;
   public final CurrentRing currentRing = new CurrentRing();
@@ -47,6 +48,7 @@ public final class NodeContext {
     this.supportedFeatureLevel = supportedFeatureLevel;
     directory = new GossipDirectory(currentRing, viewSupplier);
     this.pacer = pacer;
+    steps = new StepQueue(scheduler, store::getRecordCount);
     seals = new Seals(store);
     deferredErasure = new DeferredErasure(store, currentRing);
     clocks = new PeerClocks(scheduler);

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * constructed to cancel in the digests, and a pull without watermarks whatever else differs.
  */
 public final class AntiEntropy {
-  /** A record is compared by the second round after its last change, so within 5 minutes. */
+  /** Two successive rounds compare every record, changing or not, so within 5 minutes. */
   private static final long AUDIT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   /** Below feature level 4, each keyed pull reads all records. */

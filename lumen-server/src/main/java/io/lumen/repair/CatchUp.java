@@ -7,6 +7,7 @@ import io.lumen.network.LinkPool;
 import io.lumen.peer.InactiveHomes;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
+import io.lumen.peer.StepQueue.Urgency;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.repair.Fingerprinter.Scope;
@@ -124,6 +125,26 @@ public final class CatchUp {
   /** Returns whether a catch-up or a copy is waiting for memory or disk space. */
   public boolean isOutOfCapacity() {
     return tasks.stream().flatMap(task -> task.pulls.stream()).anyMatch(Pull::isOutOfCapacity);
+  }
+
+  /** Returns the urgency of this node's pulls, and of those that it answers. */
+  public Urgency getUrgency() {
+    if (!voting.isVotingEverywhere() || context.store.getLiveTraffic().isIdle()) {
+      return Urgency.UNLIMITED;
+    }
+    return context.currentRing.getOwnSets().stream()
+        .map(this::getUrgency)
+        .max(Comparator.naturalOrder())
+        .orElse(Urgency.ROUTINE);
+  }
+
+  private Urgency getUrgency(ReplicaSet set) {
+    if (set.homes().stream().noneMatch(it -> isLiveWitness(it) && !isVoting(it))) {
+      return Urgency.ROUTINE;
+    }
+    return findSources(set).stream().anyMatch(this::isVoting)
+        ? Urgency.CATCH_UP
+        : Urgency.UNLIMITED;
   }
 
   /** Returns the names of the unreachable homes without which this node does not begin to vote. */

@@ -7,6 +7,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import io.lumen.storage.BackgroundBudget;
+import io.lumen.storage.ChangePage;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -97,9 +98,12 @@ final class ChangeFetcher extends Fetcher {
       super(maxBytes);
       int maxCostBytes = maxBytes / 4 * 3;
       scan =
-          listsAllRecords
-              ? new ChangeScan(store, 0, Long.MAX_VALUE, maxCostBytes)
-              : new ChangeScan(store, after.localCommit(), through.localCommit(), maxCostBytes);
+          new ChangeScan(
+              store,
+              fingerprinter,
+              listsAllRecords ? 0 : after.localCommit(),
+              listsAllRecords ? Long.MAX_VALUE : through.localCommit(),
+              maxCostBytes);
     }
 
     @Override
@@ -127,13 +131,13 @@ final class ChangeFetcher extends Fetcher {
     /** Takes up to {@code maxPositionCount} positions from the queue, and returns them. */
     private Interval listInterval(ByteSink request, long maxPositionCount) {
       Interval queued = queuedIntervals.removeFirst();
-      long end =
-          scan.visitPage(
-              queued.from(),
-              queued.from() + Math.min(maxPositionCount, queued.countPositions()),
-              Integer.MAX_VALUE,
-              (buffer, offset, _) ->
-                  request.putLong(fingerprinter.computeFingerprint(buffer, offset)));
+      ChangePage page =
+          scan.collectPage(
+              queued.from(), queued.from() + Math.min(maxPositionCount, queued.countPositions()));
+      long end = page.getEnd();
+      for (long fingerprint : scan.computeFingerprints(page)) {
+        request.putLong(fingerprint);
+      }
       LongArrayList received = receivedByPosition.get(queued.from());
       if (received != null) {
         received.forEachOrderedLong(request::putLong);

@@ -2,29 +2,28 @@ package io.lumen.repair;
 
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
-import io.lumen.protocol.Records;
 import io.lumen.storage.BackgroundBudget;
+import io.lumen.storage.ChangePage;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
 
 /** A source's reply to one request of a {@link ChangeFetcher}. */
 final class ChangeReply {
   private final ByteSink reply;
-  private final Fingerprinter fingerprinter;
   private final LongHashSet listedFingerprints;
   private final ChangeScan scan;
   private final int maxBytes;
-  private int maxReplyBytes;
-  private long omittedPosition = Long.MAX_VALUE;
   private int recordCount;
 
   /** Reads {@code request} up to its intervals. */
   ChangeReply(RecordStore store, ByteSource request, ByteSink reply) {
     this.reply = reply;
-    fingerprinter = Fingerprinter.decode(request);
+    Fingerprinter fingerprinter = Fingerprinter.decode(request);
     maxBytes = RepairSource.readMaxBytes(store, request);
-    scan = new ChangeScan(store, request.getLong(), request.getLong(), maxBytes);
+    scan = new ChangeScan(store, fingerprinter, request.getLong(), request.getLong(), maxBytes);
     ByteBuffer fingerprints = request.getSlice(request.getInt());
     listedFingerprints = new LongHashSet(fingerprints.remaining() / Long.BYTES * 2);
     for (var source = new ByteSource(fingerprints); source.hasRemaining(); ) {
@@ -36,27 +35,59 @@ final class ChangeReply {
     return recordCount;
   }
 
+  long getScannedCount() {
+    return scan.getChangedCount();
+  }
+
   /** Appends the changed records that are not listed, and returns the position reached. */
   long appendRecords(long from, long to) {
     long position = from;
-    while (position < Math.min(to, omittedPosition) && !scan.isExhausted()) {
-      maxReplyBytes = reply.getSize() + maxBytes;
-      position = scan.visitPage(position, to, maxBytes, this::appendRecord);
+    while (position < to && !scan.isExhausted() && reply.getSize() < maxBytes) {
+      ChangePage page = scan.collectPage(position, to);
+      if (!listedFingerprints.isEmpty()) {
+        removeListedRecords(page);
+      }
+      long pageBytes = IntStream.range(0, page.getCount()).mapToLong(page::getMaxSize).sum();
+      if (reply.getSize() + pageBytes > maxBytes) {
+        return appendLowestPositions(page);
+      }
+      page.visitIndexes(true, index -> appendRecord(page, index));
+      position = page.getEnd();
     }
-    return Math.min(position, omittedPosition);
+    return position;
   }
 
-  private void appendRecord(ByteBuffer buffer, int offset, long unusedCommit) {
-    if (!listedFingerprints.isEmpty()
-        && listedFingerprints.contains(fingerprinter.computeFingerprint(buffer, offset))) {
-      return;
+  private void removeListedRecords(ChangePage page) {
+    long[] fingerprints = scan.computeFingerprints(page);
+    int[] missingIndexes = new int[fingerprints.length];
+    int missingCount = 0;
+    for (int index = 0; index < fingerprints.length; index++) {
+      if (!listedFingerprints.contains(fingerprints[index])) {
+        missingIndexes[missingCount++] = index;
+      }
     }
-    if (reply.getSize() < maxReplyBytes) {
-      Records.appendCopy(reply, buffer, offset);
-      scan.addCost(Records.getSize(buffer, offset) - BackgroundBudget.SCAN_COST_BYTES);
-      recordCount++;
-    } else {
-      omittedPosition = RepairSource.computePosition(buffer, offset);
+    page.retainRecords(missingIndexes, missingCount);
+  }
+
+  /** Fills the reply. Returns the position of the first omitted record, or else the page's end. */
+  private long appendLowestPositions(ChangePage page) {
+    for (int index :
+        IntStream.range(0, page.getCount())
+            .boxed()
+            .sorted(Comparator.comparingLong(page::getPosition))
+            .toList()) {
+      if (reply.getSize() >= maxBytes) {
+        return page.getPosition(index);
+      }
+      appendRecord(page, index);
     }
+    return page.getEnd();
+  }
+
+  private void appendRecord(ChangePage page, int index) {
+    int startBytes = reply.getSize();
+    page.appendRecord(index, reply);
+    scan.addCost(reply.getSize() - startBytes - BackgroundBudget.SCAN_COST_BYTES);
+    recordCount++;
   }
 }

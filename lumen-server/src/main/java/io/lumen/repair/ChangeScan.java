@@ -1,45 +1,65 @@
 package io.lumen.repair;
 
+import io.lumen.protocol.ByteSink;
+import io.lumen.repair.Fingerprinter.Scope;
 import io.lumen.storage.BackgroundBudget;
+import io.lumen.storage.ChangePage;
 import io.lumen.storage.RecordStore;
-import io.lumen.storage.RecordVisitor;
 
 /**
- * Visits the records that a range of commits has changed, for one request of a {@link
- * ChangeFetcher} on either side, until the request's cost reaches its limit.
+ * Finds the records that a range of commits has changed, for one request of a {@link ChangeFetcher}
+ * on either side, until the request's cost reaches its limit.
  */
 final class ChangeScan {
   /** The index slots of one record take about as long to scan as one byte to transfer. */
   private static final int INDEX_COST_BYTES = 1;
 
+  /** This many bytes take about as long to hash as one byte to transfer. */
+  private static final int HASHED_BYTES_PER_COST_BYTE = 8;
+
   /** Keeps a nearly exhausted scan from sorting a sub-table for a few records. */
   private static final int MIN_PAGE_RECORDS = 64;
 
   private final RecordStore store;
+  private final Fingerprinter fingerprinter;
+  private final boolean hashesValues;
   private final long afterCommit;
   private final long throughCommit;
   private final int maxCostBytes;
+  private final ByteSink copy = new ByteSink();
   private long costBytes;
+  private long changedCount;
   private long storedCount;
 
-  /** Records that cleaning has logged again may be visited whatever their commit. */
-  ChangeScan(RecordStore store, long afterCommit, long throughCommit, int maxCostBytes) {
+  /** Records that cleaning has logged again may be found whatever their commit. */
+  ChangeScan(
+      RecordStore store,
+      Fingerprinter fingerprinter,
+      long afterCommit,
+      long throughCommit,
+      int maxCostBytes) {
     this.store = store;
+    this.fingerprinter = fingerprinter;
     this.afterCommit = afterCommit;
     this.throughCommit = throughCommit;
     this.maxCostBytes = maxCostBytes;
+    hashesValues = fingerprinter.scope() != Scope.VERSION;
   }
 
   long getCostBytes() {
     return costBytes;
   }
 
-  /** Returns the records of the visited pages, changed or not. */
+  long getChangedCount() {
+    return changedCount;
+  }
+
+  /** Returns the records of the collected pages, changed or not. */
   long getStoredCount() {
     return storedCount;
   }
 
-  void addCost(int byteCount) {
+  void addCost(long byteCount) {
     costBytes += byteCount;
   }
 
@@ -47,27 +67,42 @@ final class ChangeScan {
     return costBytes >= maxCostBytes;
   }
 
-  /**
-   * Visits the next page of {@code [from, to)}, and returns its end. A page has at most {@code
-   * maxPageBytes}, unless all its records have one position.
-   */
-  long visitPage(long from, long to, int maxPageBytes, RecordVisitor visitor) {
-    long maxRecords = (maxCostBytes - costBytes) / BackgroundBudget.SCAN_COST_BYTES;
-    long end =
-        store.visitChanges(
-            from,
-            to,
-            afterCommit,
-            throughCommit,
-            (int) Math.max(MIN_PAGE_RECORDS, maxRecords),
-            maxPageBytes,
-            (buffer, offset, commit) -> {
-              costBytes += BackgroundBudget.SCAN_COST_BYTES;
-              visitor.visit(buffer, offset, commit);
-            });
-    long recordCount = store.countRecords(from, end);
+  /** Returns the next page of {@code [from, to)}. */
+  ChangePage collectPage(long from, long to) {
+    int maxRecords =
+        Math.max(
+            MIN_PAGE_RECORDS, (int) (maxCostBytes - costBytes) / BackgroundBudget.SCAN_COST_BYTES);
+    int maxBytes =
+        hashesValues
+            ? maxRecords * BackgroundBudget.SCAN_COST_BYTES * HASHED_BYTES_PER_COST_BYTE
+            : Integer.MAX_VALUE;
+    ChangePage page =
+        store.collectChanges(from, to, afterCommit, throughCommit, maxRecords, maxBytes);
+    long recordCount = store.countRecords(from, page.getEnd());
+    changedCount += page.getCount();
     storedCount += recordCount;
-    costBytes += INDEX_COST_BYTES * recordCount;
-    return end;
+    costBytes +=
+        (long) BackgroundBudget.SCAN_COST_BYTES * page.getCount() + INDEX_COST_BYTES * recordCount;
+    return page;
+  }
+
+  /** Returns the fingerprint of each record of {@code page}. */
+  long[] computeFingerprints(ChangePage page) {
+    long[] fingerprints = new long[page.getCount()];
+    page.visitIndexes(
+        hashesValues,
+        index ->
+            fingerprints[index] =
+                hashesValues
+                    ? hashRecord(page, index)
+                    : page.hashVersion(index, fingerprinter.keyedHash()));
+    return fingerprints;
+  }
+
+  private long hashRecord(ChangePage page, int index) {
+    page.appendRecord(index, copy.clear());
+    costBytes +=
+        Math.max(0, copy.getSize() / HASHED_BYTES_PER_COST_BYTE - BackgroundBudget.SCAN_COST_BYTES);
+    return fingerprinter.computeFingerprint(copy.getBuffer(), 0);
   }
 }

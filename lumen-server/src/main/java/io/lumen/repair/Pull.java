@@ -120,13 +120,13 @@ final class Pull {
   private final RecordReceiver receiver;
   private final Fetcher fetcher;
   private final DigestDescent descent;
-  private final StepQueue replies;
   private final List<Exchange> activeExchanges = new ArrayList<>();
 
   /** Null until the source has answered, and {@link Watermark#START} below feature level 4. */
   private @Nullable Watermark start;
 
   private int yieldingCount;
+  private boolean isRequestQueued;
   private boolean isCancelled;
   private long progressNanos;
   private boolean hasRequestedSourceBytes;
@@ -141,7 +141,6 @@ final class Pull {
     this.store = context.store;
     this.link = link;
     this.replicaSet = replicaSet;
-    replies = new StepQueue(context.scheduler);
     epoch = context.currentRing.getEpoch();
     progressNanos = context.scheduler.getNanos();
     upperBound = owner.getUpperBound(link.getDiskId());
@@ -246,13 +245,25 @@ final class Pull {
    * failed step calls back at once, and is redone.
    */
   void step(Consumer<Step> callback) {
-    while (!isCancelled
+    if (!isRequestQueued && canSendRequest()) {
+      isRequestQueued = true;
+      context.steps.submitStep(
+          () -> {
+            isRequestQueued = false;
+            if (canSendRequest()) {
+              sendRequest(createExchange(), callback);
+              step(callback);
+            }
+          });
+    }
+  }
+
+  private boolean canSendRequest() {
+    return !isCancelled
         && hasQueuedIntervals()
         && hasFreeSlot()
         && link.isEstablished()
-        && !receiver.isAwaitingCapacity()) {
-      sendRequest(createExchange(), callback);
-    }
+        && !receiver.isAwaitingCapacity();
   }
 
   /**
@@ -289,6 +300,7 @@ final class Pull {
     long scannedCount = exchange.buildRequest(request);
     int requestBytes = request.getSize();
     activeExchanges.add(exchange);
+    context.statistics.repairRecordsScanned += scannedCount;
     context.statistics.repairBytesSent += Frame.HEADER_BYTES + requestBytes;
     link.send(
         exchange.getType(),
@@ -337,7 +349,7 @@ final class Pull {
       completion.accept(false);
       return;
     }
-    replies.handleFrame(
+    context.steps.handleFrame(
         reply,
         frame -> {
           if (!isCancelled) {

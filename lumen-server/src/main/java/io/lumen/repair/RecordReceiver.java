@@ -10,6 +10,7 @@ import io.lumen.protocol.Records;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.Admission.Verdict;
+import io.lumen.storage.NativeRecordBatch;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -168,7 +169,7 @@ final class RecordReceiver {
       return Verdict.ADMITTED;
     }
     Purpose purpose = owner.getPurpose();
-    var batch = new RecordBatch();
+    var batch = new NativeRecordBatch();
     var results = new WriteResult[RecordBatch.MAX_RECORDS];
     Verdict worstVerdict = Verdict.ADMITTED;
     long appliedBytes = store.getAppliedBytes();

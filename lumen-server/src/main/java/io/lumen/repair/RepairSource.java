@@ -33,10 +33,11 @@ public final class RepairSource {
   static final int MAX_FETCH_RECORDS = 8192;
   static final int MAX_FETCH_BYTES = 1 << 20;
 
+  private static final int INITIAL_REPLY_BYTES = 1 << 10;
+
   private final NodeContext context;
   private final VotingState voting;
   private final EpochFence epochFence;
-  private final StepQueue steps;
 
   /** The record bytes logged in this run as of the latest watermark request, or -1. */
   private long loggedRecordBytes = -1;
@@ -48,7 +49,6 @@ public final class RepairSource {
     this.context = context;
     this.voting = voting;
     this.epochFence = epochFence;
-    steps = new StepQueue(context.scheduler);
   }
 
   /** The request is pairs of positions; the reply has the digests of each interval's children. */
@@ -75,7 +75,8 @@ public final class RepairSource {
    * scanned, and the digests of that part's children.
    */
   public void handleGetKeyedDigests(Call call, Frame frame) {
-    steps.handleFrame(frame, it -> answerKeyedDigests(call, it), _ -> call.connection().close());
+    context.steps.handleFrame(
+        frame, it -> answerKeyedDigests(call, it), _ -> call.connection().close());
   }
 
   private void answerKeyedDigests(Call call, Frame frame) {
@@ -156,20 +157,23 @@ public final class RepairSource {
 
   /** The request is that of a {@link ChangeFetcher}, and the reply as for any fetch. */
   public void handleFetchChanges(Call call, Frame frame) {
-    steps.handleFrame(frame, it -> answerFetchChanges(call, it), _ -> call.connection().close());
+    context.steps.handleFrame(
+        frame, it -> answerFetchChanges(call, it), _ -> call.connection().close());
   }
 
   private void answerFetchChanges(Call call, Frame frame) {
-    var reply = new ByteSink().putInt(0).putLong(0);
+    var reply = new ByteSink(INITIAL_REPLY_BYTES, true).putInt(0).putLong(0);
     var source = new ByteSource(frame.body());
     var changes = new ChangeReply(context.store, source, reply);
     answerFetch(call, frame, source, reply, changes::appendRecords);
     context.statistics.repairRecordsSent += changes.getRecordCount();
+    context.statistics.repairRecordsScanned += changes.getScannedCount();
   }
 
   /** The request is that of a {@link StoredKeyFetcher}. */
   public void handleFetchStoredKeys(Call call, Frame frame) {
-    steps.handleFrame(frame, it -> answerFetchStoredKeys(call, it), _ -> call.connection().close());
+    context.steps.handleFrame(
+        frame, it -> answerFetchStoredKeys(call, it), _ -> call.connection().close());
   }
 
   private void answerFetchStoredKeys(Call call, Frame frame) {
@@ -294,6 +298,11 @@ public final class RepairSource {
 
   private void replyWhenFlushed(Call call, ByteSink reply) {
     context.statistics.repairBytesSent += Frame.HEADER_BYTES + reply.getSize();
-    context.committer.runWhenFlushed(reply.getSize(), () -> call.reply(reply.toBuffer()));
+    context.committer.runWhenFlushed(
+        reply.getSize(),
+        () -> {
+          call.reply(reply.toBuffer());
+          reply.release();
+        });
   }
 }

@@ -4,6 +4,7 @@ import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import io.lumen.storage.Entries.ChangeFilter;
 import java.util.Arrays;
+import java.util.function.LongToIntFunction;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class IntervalQueries {
   private static final int MAX_CHANGE_SCAN_SLOTS = 1 << 18;
 
   private final RecordTable table;
+  private final ChangePage changePage;
   private final Part part = new Part();
   private final long[] prefetchedEntries = new long[FastPath.KEY_COUNT];
 
@@ -48,6 +50,7 @@ final class IntervalQueries {
 
   IntervalQueries(RecordTable table) {
     this.table = table;
+    changePage = table.createChangePage();
   }
 
   long computeDigest(long from, long to) {
@@ -127,6 +130,44 @@ final class IntervalQueries {
       long maxBytes,
       RecordVisitor visitor) {
     ObjIntConsumer<SubTable> slotVisitor = createSlotVisitor(filter.openCommit(), visitor);
+    return findChanges(
+        from,
+        to,
+        filter,
+        pendingCommit,
+        maxRecords,
+        maxBytes,
+        (subTable, count) -> visitSlots(subTable, count, slotVisitor));
+  }
+
+  /** See {@link RecordStore#collectChanges}. */
+  ChangePage collectChanges(
+      long from, long to, ChangeFilter filter, long pendingCommit, long maxRecords, long maxBytes) {
+    changePage.clear();
+    changePage.setEnd(
+        findChanges(
+            from,
+            to,
+            filter,
+            pendingCommit,
+            maxRecords,
+            maxBytes,
+            (subTable, count) -> changePage.addSlots(subTable, slots, count)));
+    return changePage;
+  }
+
+  /**
+   * Passes each sub-table to {@code receiver}, with the number of its changes in {@link #slots}.
+   * Chunk sizes count toward {@code maxBytes}, so it reads no record.
+   */
+  private long findChanges(
+      long from,
+      long to,
+      ChangeFilter filter,
+      long pendingCommit,
+      long maxRecords,
+      long maxBytes,
+      ObjIntConsumer<SubTable> receiver) {
     part.setTotals(to, 0, 0, 0);
     long position = table.skipEmptyPartitions(from);
     for (long slotCount = 0; position < part.end && slotCount < MAX_CHANGE_SCAN_SLOTS; ) {
@@ -140,7 +181,9 @@ final class IntervalQueries {
       long visitedCount = part.recordCount;
       long visitedBytes = part.recordBytes;
       part.recordCount += count;
-      visitSlots(subTable, count, this::addRecordBytes);
+      for (int index = 0; index < count; index++) {
+        part.recordBytes += table.getChunkBytes(subTable.getEntry(slots[index]));
+      }
       if (!isPartWithin(maxRecords, maxBytes)) {
         part.end =
             limitCollectedSlots(
@@ -150,10 +193,11 @@ final class IntervalQueries {
                 Math.min(to, subTable.getEnd()),
                 maxRecords - visitedCount,
                 maxBytes - visitedBytes,
-                visitedCount == 0);
+                visitedCount == 0,
+                table::getChunkBytes);
         count = collectChangedSlots(subTable, position, part.end, filter);
       }
-      visitSlots(subTable, count, slotVisitor);
+      receiver.accept(subTable, count);
       slotCount += subTable.getSlotCount();
       position = table.skipEmptyPartitions(subTable.getEnd());
     }
@@ -196,7 +240,8 @@ final class IntervalQueries {
               end,
               maxRecords - recordCount,
               maxBytes - recordBytes,
-              recordCount == 0);
+              recordCount == 0,
+              this::getRecordSize);
         }
       }
       recordCount += part.recordCount;
@@ -221,7 +266,8 @@ final class IntervalQueries {
       long to,
       long maxRecords,
       long maxBytes,
-      boolean includesFirst) {
+      boolean includesFirst,
+      LongToIntFunction entrySize) {
     int slotBits = subTable.getSlotBits();
     // Only a narrow sub-table has many slots, so an offset and a slot fit in one word.
     long[] offsetsAndSlots = new long[slotCount];
@@ -233,7 +279,7 @@ final class IntervalQueries {
     for (int index = 0; index < offsetsAndSlots.length; index++) {
       long offset = offsetsAndSlots[index] >>> slotBits;
       long entry = subTable.getEntry(subTable.wrapSlot((int) offsetsAndSlots[index]));
-      recordBytes += Records.getSize(table.getBuffer(entry), RecordTable.getOffset(entry));
+      recordBytes += entrySize.applyAsInt(entry);
       boolean isExempt = includesFirst && offset == offsetsAndSlots[0] >>> slotBits;
       if ((index >= maxRecords || recordBytes > maxBytes) && !isExempt) {
         return from + offset;
@@ -284,13 +330,12 @@ final class IntervalQueries {
   }
 
   private void addToPart(SubTable subTable, int slot) {
-    addRecordBytes(subTable, slot);
+    part.recordBytes += getRecordSize(subTable.getEntry(slot));
     part.digest ^= computeRecordDigest(subTable, slot);
   }
 
-  private void addRecordBytes(SubTable subTable, int slot) {
-    long entry = subTable.getEntry(slot);
-    part.recordBytes += Records.getSize(table.getBuffer(entry), RecordTable.getOffset(entry));
+  private int getRecordSize(long entry) {
+    return Records.getSize(table.getBuffer(entry), RecordTable.getOffset(entry));
   }
 
   private long computeRecordDigest(SubTable subTable, int slot) {

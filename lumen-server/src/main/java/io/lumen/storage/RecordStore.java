@@ -490,27 +490,28 @@ public final class RecordStore implements AutoCloseable {
    */
   public long visitChanges(
       long from, long to, long afterCommit, int maxRecords, int maxBytes, RecordVisitor visitor) {
-    return visitChanges(from, to, afterCommit, Long.MAX_VALUE, maxRecords, maxBytes, visitor);
-  }
-
-  /** The same without the records that a commit above {@code throughCommit} has changed again. */
-  public long visitChanges(
-      long from,
-      long to,
-      long afterCommit,
-      long throughCommit,
-      int maxRecords,
-      int maxBytes,
-      RecordVisitor visitor) {
-    long openCommit = log.getOpenCommit();
-    var filter =
-        new ChangeFilter(
-            openCommit,
-            afterCommit,
-            Math.min(throughCommit, openCommit),
-            cleaner.getLastCopiedCommit());
+    ChangeFilter filter = createChangeFilter(afterCommit, Long.MAX_VALUE);
     return intervals.visitChanges(
         from, to, filter, getPendingCommit(), maxRecords, maxBytes, visitor);
+  }
+
+  /**
+   * Like {@link #visitChanges}, but reads only the index, and omits the records that a commit above
+   * {@code throughCommit} has changed again.
+   */
+  public ChangePage collectChanges(
+      long from, long to, long afterCommit, long throughCommit, int maxRecords, int maxBytes) {
+    ChangeFilter filter = createChangeFilter(afterCommit, throughCommit);
+    return intervals.collectChanges(from, to, filter, getPendingCommit(), maxRecords, maxBytes);
+  }
+
+  private ChangeFilter createChangeFilter(long afterCommit, long throughCommit) {
+    long openCommit = log.getOpenCommit();
+    return new ChangeFilter(
+        openCommit,
+        afterCommit,
+        Math.min(throughCommit, openCommit),
+        cleaner.getLastCopiedCommit());
   }
 
   /**

@@ -158,6 +158,15 @@ final class RecordTable {
     return allocator.getBuffer(Entries.getAddress(entry));
   }
 
+  /** Returns an upper bound of a record's size, without reading it. */
+  int getChunkBytes(long entry) {
+    return allocator.getChunkBytesAt(Entries.getAddress(entry));
+  }
+
+  ChangePage createChangePage() {
+    return new ChangePage(allocator);
+  }
+
   static int getOffset(long entry) {
     return SlabAllocator.getOffset(Entries.getAddress(entry));
   }

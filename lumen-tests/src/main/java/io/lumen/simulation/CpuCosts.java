@@ -15,6 +15,9 @@ public final class CpuCosts {
   /** Includes all that a node does with the byte, even if it skips the request. */
   static final long RECEIVED_BYTE_NANOS = 3;
 
+  /** A pull reads a stored record and computes its fingerprint. */
+  static final long SCANNED_RECORD_NANOS = 100;
+
   private CpuCosts() {}
 
   /** Returns the time to receive a request in a packet of its own, and to send a short reply. */

@@ -5,6 +5,7 @@ import io.lumen.network.Scheduler;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * One thread of a {@link SimulatedProcess}. While the thread or its process is paused, tasks that
@@ -24,6 +25,8 @@ public final class SimulatedThread implements Scheduler {
   private final int traceId;
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
   private Runnable taskListener = () -> {};
+  private LongSupplier scanCounter = () -> 0;
+  private long chargedScanCount;
   private boolean isPaused;
   private double cpuShare = UNLIMITED_CPU;
 
@@ -59,6 +62,7 @@ public final class SimulatedThread implements Scheduler {
 
   @Override
   public long getNanos() {
+    chargeScans();
     return process.getNanos() + taskNanos;
   }
 
@@ -82,6 +86,17 @@ public final class SimulatedThread implements Scheduler {
   /** Sets an observer that runs after every task, and so sees every state between two tasks. */
   public void setTaskListener(Runnable listener) {
     taskListener = listener;
+  }
+
+  /** Charges each task for the increase of {@code counter}, a total of scanned records. */
+  public void setScanCounter(LongSupplier counter) {
+    scanCounter = counter;
+  }
+
+  private void chargeScans() {
+    long count = scanCounter.getAsLong();
+    consumeCpu((count - chargedScanCount) * CpuCosts.SCANNED_RECORD_NANOS);
+    chargedScanCount = count;
   }
 
   /** Gives the thread this fraction of a core, or {@link #UNLIMITED_CPU}. */
@@ -186,6 +201,7 @@ public final class SimulatedThread implements Scheduler {
   }
 
   private void finishTask() {
+    chargeScans();
     isInTask = false;
     if (taskNanos > 0) {
       isBusy = true;

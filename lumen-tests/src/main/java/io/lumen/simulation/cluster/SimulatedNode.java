@@ -181,6 +181,7 @@ public final class SimulatedNode {
     tcp.listen(() -> new ObservedSession(started, started.node.createSession()));
     udp.receiveDatagrams(started.node.getMembership()::onDatagram);
     eventLoop.setCpuShare(cpuShare);
+    eventLoop.setScanCounter(() -> node.getStatistics().repairRecordsScanned);
     sampleCpuLoad(started, heartbeatLoop);
   }
 

@@ -16,6 +16,7 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
+import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -91,6 +92,30 @@ class EqualHashTest extends RawRecordFixture {
 
     assertHomesHold(records);
     assertThat(countRepairRecords() - sentCount).isEqualTo(records.size());
+  }
+
+  /** The third home misses every copy, as behind a broken link from the writer. */
+  @Test
+  void repairBringsCancellingVersionsThatNeverStopChanging() {
+    startCluster(3);
+    List<byte[]> keys = createCollisions(0, 2);
+    RecordStore laggingStore = getNode(2).getContext().store;
+    long appliedBytes = 0;
+
+    for (int second = 1; second <= 900; second++) {
+      RecordList records = createRecords(keys, second, "value");
+      storeRecords(getNode(0), records);
+      storeRecords(getNode(1), records);
+      runForSeconds(1);
+      if (second % 300 == 0) {
+        assertThat(laggingStore.getAppliedBytes())
+            .as("second=%d", second)
+            .isGreaterThan(appliedBytes);
+        appliedBytes = laggingStore.getAppliedBytes();
+      }
+    }
+
+    assertThat(laggingStore.getRecordCount()).isEqualTo(keys.size());
   }
 
   /** The values of the one position take several fetch replies, which the first homes discard. */

@@ -70,7 +70,7 @@ class WatermarkTest extends RawRecordFixture {
   }
 
   @Test
-  void keyedRoundsListOnlyRecordsThatHaveStoppedChanging() {
+  void keyedRoundsListChangingRecordsToOnlyOneSource() {
     startFilledCluster();
     runForSeconds(AUDIT_SECONDS);
     long sentBytes = countRepairBytes();
@@ -80,8 +80,9 @@ class WatermarkTest extends RawRecordFixture {
       runForSeconds(60);
     }
 
-    // One listing of these keys between each two homes would take six times this.
-    assertThat(countRepairBytes() - sentBytes).isLessThan((long) Long.BYTES * STORED_COUNT / 2);
+    // Each of the three homes lists these keys once. Listing them to both sources would take six.
+    long listingBytes = (long) Long.BYTES * STORED_COUNT / 2;
+    assertThat(countRepairBytes() - sentBytes).isLessThan(4 * listingBytes);
   }
 
   /** Cleaning gives every record of the source a new commit number. */
