@@ -4,6 +4,7 @@ import io.lumen.cluster.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 
 /**
  * The run whose classes and method profiles {@code bin/create-aot-cache} stores: nodes, the load
@@ -11,6 +12,8 @@ import java.time.Duration;
  */
 public final class AotTraining {
   private static final Duration LOAD_DURATION = Duration.ofSeconds(12);
+  private static final Duration CUTOFF_LEAD = Duration.ofSeconds(20);
+  private static final int EXPORT_ROUND_COUNT = 3;
 
   private AotTraining() {}
 
@@ -24,9 +27,41 @@ public final class AotTraining {
       cluster.runCommand(new PutCommand(), "key", "1", "value");
       cluster.runCommand(new GetCommand(), "key");
       cluster.runCommand(new StatusCommand());
+      long time = Instant.now().plus(CUTOFF_LEAD).getEpochSecond();
+      boolean hasCutoff = tryCommand(cluster, new CutoffCommand.Create(), "--at=" + time);
       WarmUp.runBench(cluster, "--write-rate=60000");
       WarmUp.runLoad(cluster, System.nanoTime() + LOAD_DURATION.toNanos());
+      if (hasCutoff) {
+        trainCutoff(cluster, time, Path.of(arguments[1], "export.csv").toString());
+      }
     }
     System.exit(0);
+  }
+
+  /**
+   * Without these branches in the profiles, every node would recompile its write path at the time
+   * of its first cut-off.
+   */
+  private static void trainCutoff(ScratchCluster cluster, long time, String exportFile) {
+    do {
+      WarmUp.runBench(cluster, "--write-rate=60000");
+    } while (Instant.now().getEpochSecond() <= time + 1);
+    if (tryCommand(cluster, new CutoffCommand.Close(), Long.toString(time))) {
+      for (int round = 0; round < EXPORT_ROUND_COUNT; round++) {
+        cluster.runCommand(new ExportCommand(), "--cutoff=" + time, exportFile);
+        cluster.runCommand(new ExportCommand(), "--match=*[0-8]", exportFile);
+      }
+    }
+  }
+
+  /** A slow or small machine may refuse the cut-off, and then gets a cache without its profiles. */
+  private static boolean tryCommand(ScratchCluster cluster, Object command, String... arguments) {
+    try {
+      cluster.runCommand(command, arguments);
+      return true;
+    } catch (CommandException e) {
+      System.err.println("Training without a cut-off: " + e.getMessage());
+      return false;
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.lumen.protocol;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The MATCH patterns of Redis, over bytes: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and
@@ -11,10 +12,10 @@ public final class GlobPattern {
 
   private final byte[] pattern;
 
-  /** The index after the last star, or 0, and the number of key bytes that match from there. */
+  /** The index after the last star, or 0, and the index of each element from there. */
   private final int suffixIndex;
 
-  private final int suffixLength;
+  private final int[] suffixElements;
 
   /** Throws {@link IllegalArgumentException} if {@code pattern} is longer than the longest key. */
   public GlobPattern(byte[] pattern) {
@@ -22,12 +23,14 @@ public final class GlobPattern {
     this.pattern = pattern;
     int start = 0;
     int length = 0;
+    int[] elements = new int[pattern.length];
     for (int index = 0; index < pattern.length; index = Math.abs(matchByte(index, (byte) 0))) {
+      elements[length] = index;
       start = pattern[index] == '*' ? index + 1 : start;
       length = pattern[index] == '*' ? 0 : length + 1;
     }
     suffixIndex = start;
-    suffixLength = length;
+    suffixElements = Arrays.copyOf(elements, length);
   }
 
   /** Throws as the constructor does. */
@@ -41,28 +44,35 @@ public final class GlobPattern {
 
   /** Returns whether the key of the encoded record matches. */
   public boolean matchesRecord(ByteBuffer buffer, int offset) {
-    return (pattern.length == 1 && pattern[0] == '*') || matches(Records.copyKey(buffer, offset));
+    return (pattern.length == 1 && pattern[0] == '*')
+        || matchesKey(buffer, offset + Records.HEADER_BYTES, Records.getKeyLength(buffer, offset));
   }
 
   public boolean matches(byte[] key) {
+    return matchesKey(ByteBuffer.wrap(key), 0, key.length);
+  }
+
+  private boolean matchesKey(ByteBuffer buffer, int keyOffset, int keyLength) {
     int patternIndex = 0;
     int keyIndex = 0;
     // Only the latest star is ever retried, with one more byte of the key.
     int retryPatternIndex = MISMATCH;
     int retryKeyIndex = 0;
-    while (keyIndex < key.length || patternIndex < pattern.length) {
+    while (keyIndex < keyLength || patternIndex < pattern.length) {
       if (patternIndex < pattern.length && pattern[patternIndex] == '*') {
         retryPatternIndex = ++patternIndex;
         if (patternIndex == suffixIndex) {
-          return key.length - keyIndex >= suffixLength && matchesSuffix(key);
+          return keyLength - keyIndex >= suffixElements.length
+              && matchesSuffix(buffer, keyOffset + keyLength);
         }
         retryKeyIndex = keyIndex;
         continue;
       }
-      boolean hasBoth = patternIndex < pattern.length && keyIndex < key.length;
-      patternIndex = hasBoth ? matchByte(patternIndex, key[keyIndex++]) : MISMATCH;
+      boolean hasBoth = patternIndex < pattern.length && keyIndex < keyLength;
+      patternIndex =
+          hasBoth ? matchByte(patternIndex, buffer.get(keyOffset + keyIndex++)) : MISMATCH;
       if (patternIndex < 0) {
-        if (retryPatternIndex == MISMATCH || retryKeyIndex == key.length) {
+        if (retryPatternIndex == MISMATCH || retryKeyIndex == keyLength) {
           return false;
         }
         patternIndex = retryPatternIndex;
@@ -72,12 +82,15 @@ public final class GlobPattern {
     return true;
   }
 
-  private boolean matchesSuffix(byte[] key) {
-    int index = suffixIndex;
-    for (int keyIndex = key.length - suffixLength; keyIndex < key.length && index > 0; keyIndex++) {
-      index = matchByte(index, key[keyIndex]);
+  /** Compares backwards, because numbered keys differ most in their last bytes. */
+  private boolean matchesSuffix(ByteBuffer buffer, int keyEnd) {
+    int start = keyEnd - suffixElements.length;
+    for (int index = suffixElements.length - 1; index >= 0; index--) {
+      if (matchByte(suffixElements[index], buffer.get(start + index)) < 0) {
+        return false;
+      }
     }
-    return index > 0;
+    return true;
   }
 
   /** Returns the index after the pattern element at {@code index}, negated on a mismatch. */

@@ -24,11 +24,10 @@ final class OpenRule implements ApplyHook {
   private final ObjIntConsumer<LocalCutoff> capacityListener;
   private final long[] times;
 
-  /** For each cut-off, the records of the current batch that enter its open space. */
-  private final ByteSink[] displacedRecords;
+  private final List<PendingRecords> pendingRecords;
 
-  /** The same for its conflict space. */
-  private final ByteSink[] conflictVersions;
+  /** What the current batch adds to the spaces of one cut-off. */
+  private record PendingRecords(ByteSink replaced, ByteSink superseded, ByteSink conflicts) {}
 
   /** {@code capacityListener} receives a cut-off whose records did not fit, and their size. */
   OpenRule(
@@ -37,8 +36,10 @@ final class OpenRule implements ApplyHook {
     this.spaces = spaces;
     this.capacityListener = capacityListener;
     times = cutoffs.stream().mapToLong(local -> local.cutoff.time()).toArray();
-    displacedRecords = cutoffs.stream().map(_ -> new ByteSink()).toArray(ByteSink[]::new);
-    conflictVersions = cutoffs.stream().map(_ -> new ByteSink()).toArray(ByteSink[]::new);
+    pendingRecords =
+        cutoffs.stream()
+            .map(_ -> new PendingRecords(new ByteSink(), new ByteSink(), new ByteSink()))
+            .toList();
   }
 
   @Override
@@ -68,13 +69,14 @@ final class OpenRule implements ApplyHook {
       if (liveTime <= times[cutoffIndex] || otherTime > times[cutoffIndex]) {
         continue;
       }
+      PendingRecords pending = pendingRecords.get(cutoffIndex);
       if (result == WriteResult.CONFLICT) {
-        addConflictVersion(conflictVersions[cutoffIndex], stored, storedOffset);
+        addConflictVersion(pending.conflicts(), stored, storedOffset);
       }
       if (isReplacing) {
-        addReplacedRecord(displacedRecords[cutoffIndex], stored, storedOffset);
+        addReplacedRecord(pending.replaced(), stored, storedOffset);
       } else if (!isRejected(result)) {
-        addSupersededRecord(displacedRecords[cutoffIndex], batch, index, receiveTime);
+        addSupersededRecord(pending.superseded(), batch, index, receiveTime);
       }
     }
   }
@@ -105,17 +107,22 @@ final class OpenRule implements ApplyHook {
   public void onBatchLogged() {
     for (int cutoffIndex = 0; cutoffIndex < times.length; cutoffIndex++) {
       LocalCutoff local = cutoffs.get(cutoffIndex);
-      flushRecords(local, local.getOpenSpaceId(), displacedRecords[cutoffIndex]);
-      flushRecords(local, local.getConflictSpaceId(), conflictVersions[cutoffIndex]);
+      PendingRecords pending = pendingRecords.get(cutoffIndex);
+      flushRecords(local, local.getOpenSpaceId(), pending.replaced(), true);
+      flushRecords(local, local.getOpenSpaceId(), pending.superseded(), false);
+      flushRecords(local, local.getConflictSpaceId(), pending.conflicts(), false);
     }
   }
 
-  private void flushRecords(LocalCutoff local, int spaceId, ByteSink sink) {
+  /** Every reporting meter replaces a record within one period, so those are inserted later. */
+  private void flushRecords(LocalCutoff local, int spaceId, ByteSink sink, boolean isDeferred) {
     if (sink.getSize() > 0 && local.hasOpenSpace()) {
-      if (spaces.canJoinOpenCommit(sink.getSize())) {
-        spaces.mergeRecords(spaceId, sink.toBuffer());
-      } else {
+      if (!spaces.canJoinOpenCommit(sink.getSize())) {
         capacityListener.accept(local, sink.getSize());
+      } else if (isDeferred) {
+        spaces.appendRecords(spaceId, sink.toBuffer());
+      } else {
+        spaces.mergeRecords(spaceId, sink.toBuffer());
       }
     }
     if (sink.getSize() > MAX_RETAINED_SINK_BYTES) {

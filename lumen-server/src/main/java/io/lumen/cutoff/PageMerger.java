@@ -66,10 +66,17 @@ final class PageMerger {
     this.pages = pages;
     this.end = end;
     voterMask = (1 << voterCount) - 1;
-    int maxKeyCount =
-        pages.stream().mapToInt(page -> page.records().limit()).sum() / Records.HEADER_BYTES;
+    int maxKeyCount = pages.stream().mapToInt(page -> countRecords(page.records())).sum();
     slots = new Candidate[Integer.highestOneBit(maxKeyCount + 1) * 2];
     usedSlots = new int[maxKeyCount];
+  }
+
+  private static int countRecords(ByteBuffer records) {
+    int count = 0;
+    for (int offset = 0; offset < records.limit(); count++) {
+      offset += Records.checkRecord(records, offset, records.limit(), Records.ABSENT);
+    }
+    return count;
   }
 
   /** Returns the merged records before the position {@code end}. */

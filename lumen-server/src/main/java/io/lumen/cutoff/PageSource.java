@@ -32,6 +32,8 @@ final class PageSource {
   private final NodeContext context;
   private final VotingState voting;
   private final LocalCutoffs cutoffs;
+  private final ByteSink records = new ByteSink();
+  private final ByteSink laterVersions = new ByteSink();
 
   PageSource(NodeContext context, VotingState voting, LocalCutoffs cutoffs) {
     this.context = context;
@@ -45,12 +47,16 @@ final class PageSource {
       call.reply(Status.UNKNOWN_EPOCH);
     } else if (!voting.isVerified() || !(request.isResult() || isCaughtUp(request.from()))) {
       call.reply(Status.NOT_VOTING);
-    } else if (context.committer.isSaturated()) {
+    } else if (context.committer.isSaturated() || !(request.isResult() || hasAllOpenEntries())) {
       call.reply(Status.OVERLOADED);
     } else {
       ByteSink page = readPage(request).encode();
       context.committer.runWhenFlushed(page.getSize(), () -> call.reply(page.toBuffer()));
     }
+  }
+
+  private boolean hasAllOpenEntries() {
+    return context.store.getSpaces().insertAppendedRecords();
   }
 
   private boolean hasEpoch(int epoch) {
@@ -80,11 +86,15 @@ final class PageSource {
     return page;
   }
 
-  /** Returns a page that ends at {@code maxEnd} or before, whatever this home holds there. */
+  /**
+   * Returns a page that ends at {@code maxEnd} or before, whatever this home holds there. It is
+   * valid until the next call.
+   */
   Page readRecords(LocalCutoff local, Page.Request request, long maxEnd) {
     long from = request.from();
     int maxBytes = Math.clamp(request.maxBytes(), 1, MAX_REQUESTED_BYTES);
-    var records = new ByteSink(maxBytes + Records.HEADER_BYTES);
+    records.clear();
+    laterVersions.clear();
     if (request.isResult()) {
       long end = limitInterval(local.getResultSpaceId(), from, maxEnd, maxBytes);
       copyRecords(local.getResultSpaceId(), from, end, records);
@@ -93,7 +103,6 @@ final class PageSource {
     long end = limitInterval(local.getOpenSpaceId(), from, maxEnd, maxBytes);
     end = limitInterval(local.getConflictSpaceId(), from, end, maxBytes);
     end = context.store.limitInterval(from, end, MAX_RECORDS, maxBytes);
-    var laterVersions = new ByteSink();
     var conflicts = new ByteSink();
     copyRecords(local.getOpenSpaceId(), from, end, records);
     copyRecords(local.getConflictSpaceId(), from, end, conflicts);

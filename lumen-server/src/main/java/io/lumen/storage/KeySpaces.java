@@ -2,12 +2,14 @@ package io.lumen.storage;
 
 import static io.lumen.storage.RecordTable.KEEP_RECEIVE_TIME;
 
+import io.lumen.network.Scheduler;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.storage.Admission.Purpose;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,15 @@ public final class KeySpaces {
   /** Keeps the offsets of a commit, whose buffer grows by doubling, within an int. */
   private static final int MAX_COMMIT_BYTES = 512 << 20;
 
+  private static final int STAGING_BYTES = 512 << 10;
+
+  /** A step of the smallest records takes about a third of this delay. */
+  private static final int INSERTION_STEP_BYTES = 32 << 10;
+
+  private static final long INSERTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final Disk disk;
+  private final Scheduler eventLoop;
   private final SpaceTables tables;
   private final SlabAllocator allocator;
   private final CommitLog log;
@@ -31,9 +41,12 @@ public final class KeySpaces {
   private final long memoryLimitBytes;
   private final RecordBatch batch = new NativeRecordBatch();
   private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
+  private @Nullable ByteBuffer stagingBuffer;
+  private boolean isInsertionScheduled;
 
   KeySpaces(
       Disk disk,
+      Scheduler eventLoop,
       SpaceTables tables,
       SlabAllocator allocator,
       CommitLog log,
@@ -42,6 +55,7 @@ public final class KeySpaces {
       PartitionReclaimer reclaimer,
       long memoryLimitBytes) {
     this.disk = disk;
+    this.eventLoop = eventLoop;
     this.tables = tables;
     this.allocator = allocator;
     this.log = log;
@@ -82,7 +96,7 @@ public final class KeySpaces {
 
   /** As {@link #hasCapacity}, for the memory alone. */
   public boolean hasMemory(int recordBytes, boolean isRingChange) {
-    return allocator.getAllocatedBytes() + 2L * recordBytes
+    return allocator.getAllocatedBytes() + tables.getBacklog().getRecordBytes() + 2L * recordBytes
         <= (isRingChange ? memoryLimitBytes : getMaxMemoryBytes());
   }
 
@@ -105,7 +119,8 @@ public final class KeySpaces {
    * Keeps the higher of the stored and the given copy of each key in a space; of two values, the
    * stored one. The caller has checked the capacity.
    */
-  public void mergeRecords(int spaceId, ByteBuffer records) {
+  public void mergeRecords(int spaceId, ByteBuffer source) {
+    ByteBuffer records = stageRecords(source);
     for (int offset = records.position(); offset < records.limit(); ) {
       offset = batch.wrapPrefix(records, offset, records.limit(), 0);
       int start = log.getOpenBuffer().getPayloadBytes();
@@ -114,6 +129,47 @@ public final class KeySpaces {
       tables.addRun(spaceId, start, log.getOpenBuffer().getPayloadBytes());
     }
     cleaner.onRecordsAppended();
+  }
+
+  /**
+   * Like {@link #mergeRecords}, but only logs the records now, and inserts them in the background.
+   * Of two values, the given one stays.
+   */
+  public void appendRecords(int spaceId, ByteBuffer records) {
+    tables.getBacklog().appendRecords(spaceId, records, log);
+    cleaner.onRecordsAppended();
+    scheduleInsertion();
+  }
+
+  /** Inserts a bounded part of the appended records, and returns whether the spaces have all. */
+  public boolean insertAppendedRecords() {
+    tables.getBacklog().insertRecords(INSERTION_STEP_BYTES, log);
+    return tables.getBacklog().isEmpty();
+  }
+
+  private void scheduleInsertion() {
+    if (!isInsertionScheduled) {
+      isInsertionScheduled = true;
+      eventLoop.schedule(INSERTION_DELAY_NANOS, this::runInsertionStep);
+    }
+  }
+
+  private void runInsertionStep() {
+    isInsertionScheduled = false;
+    if (!insertAppendedRecords()) {
+      scheduleInsertion();
+    }
+  }
+
+  /** Returns the records in native memory, which {@link FastPath} needs, if they fit there. */
+  private ByteBuffer stageRecords(ByteBuffer records) {
+    if (!allocator.isOffHeap() || records.remaining() > STAGING_BYTES) {
+      return records;
+    } else if (stagingBuffer == null) {
+      stagingBuffer = ByteBuffer.allocateDirect(STAGING_BYTES).order(records.order());
+    }
+    int length = records.remaining();
+    return stagingBuffer.limit(length).put(0, records, records.position(), length);
   }
 
   /** Forgets partitions of a space, and erases them. The next commit makes that durable. */

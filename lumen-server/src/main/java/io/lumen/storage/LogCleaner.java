@@ -273,12 +273,21 @@ final class LogCleaner {
             ? findUrgentTarget()
             : findTarget(
                 cleanableEnd, CleaningPace.computeTargetBytes(cleanableBytes, normalPassBytes));
-    if (checkpoint == null) {
+    if (checkpoint == null || awaitsBacklog(checkpoint)) {
       return null;
     }
     target = checkpoint;
     sweep = new SpaceSweep(tables, this::copy);
     return sweep;
+  }
+
+  /** Returns whether the backlog has records from before {@code checkpoint}, and inserts some. */
+  private boolean awaitsBacklog(Checkpoint checkpoint) {
+    if (tables.getBacklog().getOldestCommit() >= checkpoint.commit()) {
+      return false;
+    }
+    tables.getBacklog().insertRecords(STEP_INTERVAL_BYTES, log);
+    return true;
   }
 
   /**

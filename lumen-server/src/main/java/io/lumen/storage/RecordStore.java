@@ -103,7 +103,8 @@ public final class RecordStore implements AutoCloseable {
     cleaner = new LogCleaner(tables, metadata, log, recovery, config, eventLoop);
     eraser = new LogEraser(log, cleaner, segments, metadata, eventLoop);
     spaces =
-        new KeySpaces(disk, tables, allocator, log, cleaner, eraser, reclaimer, memoryLimitBytes);
+        new KeySpaces(
+            disk, eventLoop, tables, allocator, log, cleaner, eraser, reclaimer, memoryLimitBytes);
     highestTime = new HighestTime(intervals, metadata, log, eventLoop, getLossReason() == null);
     applier = new RecordApplier(table, log, this::recordDelete);
     admission =

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All tables of one allocator and log: the live one, and those of the {@link KeySpaces}. */
@@ -18,6 +19,7 @@ final class SpaceTables {
 
   private final RecordTable liveTable;
   private final SlabAllocator allocator;
+  private final SpaceBacklog backlog;
   private final NavigableMap<Integer, KeySpace> spacesById = new TreeMap<>();
   private final List<SpaceChange> uncommittedChanges = new ArrayList<>();
 
@@ -30,6 +32,11 @@ final class SpaceTables {
   SpaceTables(RecordTable liveTable, SlabAllocator allocator) {
     this.liveTable = liveTable;
     this.allocator = allocator;
+    backlog = new SpaceBacklog(this, allocator);
+  }
+
+  SpaceBacklog getBacklog() {
+    return backlog;
   }
 
   RecordTable getLiveTable() {
@@ -37,7 +44,9 @@ final class SpaceTables {
   }
 
   List<Integer> getSpaceIds() {
-    return List.copyOf(spacesById.keySet());
+    return Stream.concat(spacesById.keySet().stream(), backlog.streamSpaceIds())
+        .distinct()
+        .toList();
   }
 
   @Nullable KeySpace findSpace(int spaceId) {
@@ -53,7 +62,7 @@ final class SpaceTables {
   }
 
   long getRecordBytes() {
-    return sumTables(RecordTable::getRecordBytes);
+    return sumTables(RecordTable::getRecordBytes) + backlog.getRecordBytes();
   }
 
   long getSlotCount() {
@@ -98,6 +107,9 @@ final class SpaceTables {
   boolean dropPartitions(
       int spaceId, BitSet partitions, int offset, Consumer<PartitionIndex> releaser) {
     BitSet dropped = removePartitions(spaceId, partitions, releaser);
+    if (backlog.dropPartitions(spaceId, partitions)) {
+      dropped.or(partitions);
+    }
     if (!dropped.isEmpty()) {
       finishRun();
       uncommittedChanges.add(new SpaceChange(spaceId, offset, offset, dropped));
@@ -155,6 +167,7 @@ final class SpaceTables {
 
   /** Releases the memory of all tables, and every reference to it. */
   void close() {
+    backlog.close();
     spacesById.clear();
     liveTable.close();
   }

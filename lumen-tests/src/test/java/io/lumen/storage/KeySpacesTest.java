@@ -8,6 +8,7 @@ import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.storage.TestRecords.Version;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,41 @@ class KeySpacesTest {
     }
   }
 
+  /** The erasure makes the cleaner retire the log while the insertion is far from complete. */
+  @Test
+  void keepsAppendedRecordsThatCleaningOvertakes() {
+    var harness = new StoreHarness(1);
+    Map<String, Version> expected = new TreeMap<>();
+    for (int step = 0; step < 400; step++) {
+      List<Version> versions = TestRecords.createReadings(20 * step, 20 * step + 20, 1, 200);
+      harness.store.getSpaces().appendRecords(1, toBuffer(TestRecords.createBatch(versions)));
+      versions.forEach(version -> expected.put(version.key(), version));
+    }
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      harness.writeDurably(TestRecords.createReadings(0, KEY_COUNT, sequence, 400));
+    }
+
+    assertThat(harness.store.getLogStartPosition()).isPositive();
+    harness.crashAndReopen();
+    assertThat(readSpace(harness, 1)).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsAnAppendedValueThatAnotherOneOvertakes() {
+    var harness = new StoreHarness(1);
+    Version first = TestRecords.createVersion("key", 1, "first".getBytes(UTF_8));
+    Version second = TestRecords.createVersion("key", 1, "second".getBytes(UTF_8));
+    KeySpaces spaces = harness.store.getSpaces();
+    spaces.appendRecords(1, toBuffer(TestRecords.createBatch(List.of(first))));
+    spaces.mergeRecords(1, toBuffer(TestRecords.createBatch(List.of(second))));
+
+    assertThat(spaces.insertAppendedRecords()).isTrue();
+    harness.commit();
+    harness.crashAndReopen();
+
+    assertThat(readSpace(harness, 1)).containsOnly(Map.entry("key", first));
+  }
+
   @Test
   void erasesADroppedSpace() {
     byte[] secret = "a reading that must be erased;".repeat(20).getBytes(UTF_8);
@@ -109,19 +145,20 @@ class KeySpacesTest {
     RecordBatch batch = TestRecords.createBatch(versions);
     boolean hasCapacity = harness.store.getSpaces().canJoinOpenCommit(batch.getByteCount());
     if (hasCapacity) {
-      harness
-          .store
-          .getSpaces()
-          .mergeRecords(
-              spaceId,
-              batch
-                  .getBuffer()
-                  .duplicate()
-                  .order(batch.getBuffer().order())
-                  .position(batch.getOffset(0))
-                  .limit(batch.getOffset(batch.getCount())));
+      if (harness.random.nextBoolean()) {
+        harness.store.getSpaces().mergeRecords(spaceId, toBuffer(batch));
+      } else {
+        harness.store.getSpaces().appendRecords(spaceId, toBuffer(batch));
+      }
     }
     return hasCapacity;
+  }
+
+  private static ByteBuffer toBuffer(RecordBatch batch) {
+    return batch
+        .getBuffer()
+        .slice(batch.getOffset(0), batch.getByteCount())
+        .order(batch.getBuffer().order());
   }
 
   private static Map<String, Version> readSpace(StoreHarness harness, int spaceId) {

@@ -77,6 +77,7 @@ public enum Mutation {
   CUTOFF_IGNORES_LATER_VALUE("cutoff.PageMerger", "markLaterValue", null),
   CUTOFF_REFRESH_SKIPS_HOME("cutoff.SourceQuorum", "lacksRefreshSource", 0),
   CUTOFF_BEFORE_REFRESH("cutoff.SourceQuorum", "hasRefreshedQuorum", 1),
+  CUTOFF_PAGE_OMITS_BACKLOG("cutoff.PageSource", "hasAllOpenEntries", 1),
   CUTOFF_DELAYS_NO_RING_CHANGE("cutoff.CutoffReplica", "hasCopied", 1),
   CUTOFF_SURVIVES_RECOVERY("allocation.RingChanges", "failUnclosedCutoffs", null),
   ANY_RECEIVE_TIME("protocol.Records", "compareTimes", 0),

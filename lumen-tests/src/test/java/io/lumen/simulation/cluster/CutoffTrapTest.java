@@ -40,6 +40,7 @@ class CutoffTrapTest {
         createTrap(Mutation.GENERATIONS_ARE_EQUAL, CutoffTrapTest::correctGarbageSequence),
         createTrap(Mutation.CUTOFF_TRUSTS_LIVE_RECORDS, CutoffTrapTest::replaceBothHolders),
         createTrap(Mutation.CUTOFF_TRUSTS_LIVE_RECORDS, CutoffTrapTest::learnOfCutoffLate),
+        createTrap(Mutation.CUTOFF_PAGE_OMITS_BACKLOG, CutoffTrapTest::displaceDuringClosing),
         createTrap(Mutation.CUTOFF_FROM_ONE_SOURCE, CutoffTrapTest::closeWithoutQuorum),
         createTrap(Mutation.CUTOFF_DELAYS_NO_RING_CHANGE, CutoffTrapTest::moveEveryHome),
         createTrap(Mutation.CUTOFF_VOTE_WITHOUT_CAPACITY, CutoffTrapTest::exhaustMemory),
@@ -167,6 +168,22 @@ class CutoffTrapTest {
     script.replaceDisk(script.a);
     script.replaceDisk(script.b);
     closeAndExpect(script, "before");
+  }
+
+  /** The first pages are requested while the homes still insert the displaced records. */
+  private static void displaceDuringClosing(CutoffScript script) {
+    script.createCutoff();
+    Map<String, String> expected = script.writeKeys(1000, 1, "x".repeat(4000));
+    script.runPastTime();
+    List<FrameRule> rules = script.blockFetchesTo(script.a, script.b, script.c);
+    var refusal = script.startRequest(Kind.CLOSE);
+    script.runFor(1000);
+    var deletions = new RecordList();
+    expected.keySet().forEach(key -> deletions.addDeletion(toBytes(key), 1));
+    script.write(script.client, deletions);
+    script.holds.release(rules);
+    assertThat(script.cluster.join(refusal)).isEmpty();
+    assertThat(script.scan("*")).hasSize(expected.size());
   }
 
   /** C is the only home that the closing reaches, and lacks the reading. */
