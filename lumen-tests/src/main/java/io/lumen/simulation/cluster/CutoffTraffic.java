@@ -244,7 +244,7 @@ final class CutoffTraffic {
 
   private final class Scan {
     final CompletableFuture<Boolean> isComplete = new CompletableFuture<>();
-    final Set<Meter> unseenMeters = new LinkedHashSet<>(cluster.getMeters().getAll());
+    final Set<Meter> seenMeters = new LinkedHashSet<>();
     final int pageSize = random.nextInt(5, 60);
     final Gateway gateway;
     final long time;
@@ -267,14 +267,16 @@ final class CutoffTraffic {
         if (Meters.isTracked(records.getBuffer(), records.getOffset(index))) {
           Meter meter =
               cluster.getMeters().identify(records.getBuffer(), records.getOffset(index)).meter;
-          Invariant.SCAN.check(unseenMeters.remove(meter), "%s is repeated in a cut-off", meter);
+          Invariant.SCAN.check(seenMeters.add(meter), "%s is repeated in a cut-off", meter);
           checker.checkRecord(time, meter, records, index);
         }
       }
       if (page.cursor() != 0) {
         requestPage(page.cursor());
       } else {
-        unseenMeters.forEach(meter -> checker.checkAbsence(time, meter));
+        cluster.getMeters().getAll().stream()
+            .filter(meter -> !seenMeters.contains(meter))
+            .forEach(meter -> checker.checkAbsence(time, meter));
         isComplete.complete(true);
       }
     }
