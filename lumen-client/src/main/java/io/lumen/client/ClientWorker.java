@@ -2,6 +2,7 @@ package io.lumen.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lumen.network.Address;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Outcome;
 import io.lumen.routing.RemoteDirectory;
@@ -10,6 +11,10 @@ import io.lumen.routing.RouterConfig;
 import io.lumen.routing.Topology;
 import io.lumen.security.Credentials;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -88,12 +93,15 @@ final class ClientWorker {
   private State createState(
       ClientOptions options, @Nullable Topology topology, RoleTracker roleTracker) {
     Scheduler scheduler = eventLoop.getScheduler();
+    // In a fixed order, the first seed would run the handshakes of all new clients.
+    List<Address> seeds = new ArrayList<>(options.seeds());
+    Collections.shuffle(seeds, new Random(eventLoop.createRandom().nextLong()));
     var directory =
         new RemoteDirectory(
             scheduler,
             eventLoop.getNetwork(),
             eventLoop.createRandom(),
-            options.seeds(),
+            seeds,
             options.timeout().toNanos(),
             options.credentials() == null ? null : roleTracker::recordRole);
     if (topology != null) {
@@ -102,11 +110,14 @@ final class ClientWorker {
     var config =
         RouterConfig.forClient(
             options.timeout().toNanos(), options.linger().toNanos(), options.maxPendingBytes());
+    if (options.credentials() != null && options.credentials().usesTls()) {
+      config = config.withMinDeferralClientCount(RouterConfig.MANY_CLIENTS);
+    }
     var router =
         Router.forClient(
             scheduler, eventLoop.getNetwork(), directory, config, eventLoop.createRandom());
     BatchSplitter.PartWriter writer = router::write;
-    Executor timeoutExecutor = task -> scheduler.schedule(config.timeoutNanos(), task);
+    Executor timeoutExecutor = task -> scheduler.schedule(options.timeout().toNanos(), task);
     return new State(
         directory,
         router,

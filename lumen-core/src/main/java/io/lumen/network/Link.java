@@ -59,15 +59,15 @@ public final class Link {
 
   private final Scheduler scheduler;
   private final Network network;
-  private final LinkOwner owner;
-  private final long diskId;
-  private final LinkHandshake handshake;
   private final ReconnectBackoff backoff = new ReconnectBackoff();
 
   /** Calls that wait for the handshake. Each is told whether it has succeeded. */
   private final ArrayDeque<Consumer<Boolean>> deferredCalls = new ArrayDeque<>();
 
   private long deferredBytes;
+  private LinkOwner owner;
+  private long diskId;
+  private LinkHandshake handshake;
 
   /** Carries new requests. */
   private @Nullable LinkSession session;
@@ -101,6 +101,13 @@ public final class Link {
     handshake = new LinkHandshake(owner, diskId);
     lastUseNanos = scheduler.getNanos();
     keepaliveNanos = lastUseNanos;
+  }
+
+  /** Binds an established link of a client to the disk that has answered, and to a new owner. */
+  void bindToRemoteDisk(LinkOwner newOwner) {
+    owner = newOwner;
+    diskId = Objects.requireNonNull(remoteHello).diskId();
+    handshake = new LinkHandshake(owner, diskId);
   }
 
   /** Sends one request on a connection of its own, which is closed after the reply. */
@@ -152,8 +159,13 @@ public final class Link {
     return isEstablished() ? sendIntervalNanos : 0;
   }
 
+  /** Returns how many clients the node last reported, or 0 unless established or from 0.3.0. */
+  public int getClientCount() {
+    return session == null ? 0 : session.pending.clientCount;
+  }
+
   /** Returns whether the node's send interval shows that it lacks CPU for its senders. */
-  boolean isPaced() {
+  public boolean isPaced() {
     return getSendIntervalNanos() >= MIN_PACED_INTERVAL_NANOS;
   }
 
@@ -440,15 +452,21 @@ public final class Link {
     long timeoutNanos = isOpen ? REQUEST_TIMEOUT_NANOS : OPEN_TIMEOUT_NANOS;
     if (Math.max(getOldestRequestAgeNanos(nowNanos), handshakeWaitNanos) > timeoutNanos) {
       close("no reply within %d s".formatted(TimeUnit.NANOSECONDS.toSeconds(timeoutNanos)));
-    } else if (isOpen
-        && Math.max(getSilenceNanos(nowNanos), handshakeWaitNanos) >= KEEPALIVE_INTERVAL_NANOS
-        && nowNanos - keepaliveNanos >= KEEPALIVE_INTERVAL_NANOS) {
-      sendKeepalive(session, nowNanos);
+    } else {
+      sendKeepaliveIfDue(nowNanos);
     }
   }
 
-  /** The reply to GET_ROLE waits for no disk and no other node. */
-  private void sendKeepalive(LinkSession target, long nowNanos) {
+  /** Sends a GET_ROLE, whose reply waits for no disk and no other node, if the link is silent. */
+  public void sendKeepaliveIfDue(long nowNanos) {
+    LinkSession target = session;
+    if (target == null
+        || target.getConnection() == null
+        || nowNanos - keepaliveNanos < KEEPALIVE_INTERVAL_NANOS
+        || (isEstablished() ? getSilenceNanos(nowNanos) : nowNanos - target.getStepStartNanos())
+            < KEEPALIVE_INTERVAL_NANOS) {
+      return;
+    }
     keepaliveNanos = nowNanos;
     FrameType type = FrameType.GET_ROLE;
     long id = target.pending.add(type, Frame.HEADER_BYTES, (unused, reply) -> {}, nowNanos);

@@ -8,16 +8,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The links of one client or node, by disk ID. They open on demand, and close when unused. */
 public final class LinkPool {
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
-
-  /** A TLS handshake costs a node about as much CPU as this many packets. */
-  private static final int PACKETS_PER_HANDSHAKE = 20;
 
   private final Scheduler scheduler;
   private final Network network;
@@ -26,8 +23,6 @@ public final class LinkPool {
   private final HandshakeLoad handshakeLoad;
   private final SilentLinkChecker silentLinkChecker;
   private final Map<Long, Link> links = new LinkedHashMap<>();
-
-  private long nextOptionalNanos;
 
   /** Tells where a disk is. */
   public interface AddressBook {
@@ -39,7 +34,6 @@ public final class LinkPool {
     this.network = network;
     this.owner = owner;
     this.addresses = addresses;
-    nextOptionalNanos = scheduler.getNanos();
     handshakeLoad = new HandshakeLoad(scheduler.getNanos());
     silentLinkChecker = new SilentLinkChecker(scheduler, network, addresses, links.values());
   }
@@ -57,6 +51,17 @@ public final class LinkPool {
                 || (!link.hasFailed() && link.getConnectingNanos(scheduler.getNanos()) >= 0))
         ? link
         : null;
+  }
+
+  /**
+   * Takes over a client's established link to {@link Link#ANY_DISK}, which saves a handshake,
+   * unless the pool has a link to that node. The caller must have checked the node's cluster ID.
+   */
+  public void adoptLink(Link link) {
+    long diskId = Objects.requireNonNull(link.getRemoteHello()).diskId();
+    if (links.putIfAbsent(diskId, link) == null) {
+      link.bindToRemoteDisk(owner);
+    }
   }
 
   /** See {@link LinkOwner#areAllPathsDelayed}. */
@@ -126,27 +131,12 @@ public final class LinkPool {
 
   /** Returns whether links that no request needs yet may be opened; see {@link HandshakeLoad}. */
   public boolean tryAdmitOptionalLinks(long nowNanos) {
-    return tryAdmit(handshakeLoad::tryAdmitOptionalLinks, nowNanos);
+    return handshakeLoad.tryAdmitOptionalLinks(nowNanos);
   }
 
   /** The same, for links that only prepare for a later failure. */
   public boolean tryAdmitSpareLinks(long nowNanos) {
-    return tryAdmit(handshakeLoad::tryAdmitSpareLinks, nowNanos);
-  }
-
-  /** Spaces optional handshakes as the connected nodes space packets, weighted by their cost. */
-  private boolean tryAdmit(LongPredicate localAdmission, long nowNanos) {
-    if (nowNanos - nextOptionalNanos < 0 || !localAdmission.test(nowNanos)) {
-      return false;
-    }
-    double meanIntervalNanos =
-        links.values().stream()
-            .filter(Link::isEstablished)
-            .mapToLong(Link::getSendIntervalNanos)
-            .average()
-            .orElse(0);
-    nextOptionalNanos = nowNanos + (long) (PACKETS_PER_HANDSHAKE * meanIntervalNanos);
-    return true;
+    return handshakeLoad.tryAdmitSpareLinks(nowNanos);
   }
 
   /** Closes the links that have timed out or are unused. Call it periodically. */

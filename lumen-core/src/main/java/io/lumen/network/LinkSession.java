@@ -120,6 +120,7 @@ final class LinkSession implements ConnectionHandler {
   private void completeHandshake(Frame reply) {
     Hello remote = handshake.checkReply(reply, address, this::reportFailure);
     if (remote != null) {
+      pending.clientCount = reply.allowance();
       remoteRun = new RemoteRun(remote.diskId(), remote.runId(), Map.of());
       link.onSessionEstablished(this, remote, remoteRun, reply);
     }
@@ -127,7 +128,7 @@ final class LinkSession implements ConnectionHandler {
 
   private void handleReply(Frame reply) {
 
-    pending.recordGrant(reply.requestId(), reply.getCreditBytes(), link.getLastReceiveNanos());
+    pending.recordGrant(reply, link.getLastReceiveNanos());
     if (reply.type() == FrameType.ACKNOWLEDGE) {
       acknowledgeEarlierRequests(reply);
     }

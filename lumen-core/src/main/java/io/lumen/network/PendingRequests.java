@@ -25,6 +25,10 @@ final class PendingRequests {
   private final Function<TrafficClass, SendWindow> windowFactory;
   private long oldestId = 1;
   private long nextId = 1;
+
+  /** See {@link Link#getClientCount}. */
+  int clientCount;
+
   private long minRoundTripNanos;
 
   PendingRequests(ToIntFunction<TrafficClass> initialCreditBytes) {
@@ -72,14 +76,17 @@ final class PendingRequests {
     return handlers[slot];
   }
 
-  /** A reply grants credit for the traffic class of its request. */
-  void recordGrant(long id, int creditBytes, long nowNanos) {
+  /** A reply grants credit for the traffic class of its request, or counts the clients. */
+  void recordGrant(Frame reply, long nowNanos) {
+    long id = reply.requestId();
     if (!isPending(id)) {
       return;
     }
     minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - sendNanos[getSlot(id)]);
-    if (classes[getSlot(id)] != TrafficClass.CONTROL) {
-      getWindow(classes[getSlot(id)]).setCreditBytes(creditBytes, nowNanos);
+    if (classes[getSlot(id)] == TrafficClass.CONTROL) {
+      clientCount = reply.allowance();
+    } else {
+      getWindow(classes[getSlot(id)]).setCreditBytes(reply.getCreditBytes(), nowNanos);
     }
   }
 

@@ -80,6 +80,11 @@ public record Frame(
     return toAllowance(creditBytes / CREDIT_UNIT_BYTES);
   }
 
+  /** Returns the allowance of a reply to a request that needs no credit. */
+  public static int encodeClientCount(int clientCount) {
+    return Math.min(clientCount, MAX_ALLOWANCE);
+  }
+
   /** Returns the {@code requiredEpoch} of a reply. */
   public static int encodeSendInterval(long intervalNanos) {
     return (int) NANOSECONDS.toMicros(intervalNanos);

@@ -26,6 +26,11 @@ public interface Directory {
     return false;
   }
 
+  /** Returns the most clients that a node has had when a client's directory polled it. */
+  default int getMaxClientCount() {
+    return 0;
+  }
+
   /** Offers a client's links for the directory's own requests. */
   default void shareLinks(LinkPool links) {}
 

@@ -79,7 +79,7 @@ final class Dispatcher {
             new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),
             this::resubmitRecord,
             reason -> refusalReason = reason);
-    paths = new PathPolicy(config);
+    paths = new PathPolicy(config, environment.directory()::getMaxClientCount);
     scheduler.repeat(PathPolicy.PERIOD_NANOS, this::endPeriod);
   }
 
@@ -248,9 +248,13 @@ final class Dispatcher {
     Member self = current.findMember(localDiskId);
     // A node forwards within its own rack, so that requests and replies share their packets.
     int preferredIndex = self == null ? rackOffset : current.getRacks().indexOf(self.rack());
+    preferredIndex = homes.getLocalIndex() >= 0 ? homes.getLocalIndex() : preferredIndex;
+    var linkPlan =
+        new LinkPlan(
+            homes, preferredIndex, isDirect(setIndex), environment, queueEnvironment.config());
     return new ReplicaSetQueues(
         new Destination(homes, environment.directory(), coordinator, pacer, bodyBuffer),
-        new ReplicaSetState(homes, preferredIndex, current.getMembers().size(), environment),
+        new ReplicaSetState(homes, preferredIndex, linkPlan, environment),
         queueEnvironment);
   }
 
@@ -304,7 +308,11 @@ final class Dispatcher {
   }
 
   private void refreshHomes(ReplicaSetQueues set, long nowNanos) {
-    set.state.refresh(paths.findPath(set.getSetIndex()) == PathPolicy.Path.DIRECT, nowNanos);
+    set.state.refresh(isDirect(set.getSetIndex()), nowNanos);
+  }
+
+  private boolean isDirect(int setIndex) {
+    return paths.findPath(setIndex) == PathPolicy.Path.DIRECT;
   }
 
   /**

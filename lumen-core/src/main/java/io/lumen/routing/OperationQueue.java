@@ -117,7 +117,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   }
 
   void addListing(KeyListing listing) {
-    state.requireAllHomes();
+    state.linkPlan.requireAllHomes();
     startedOperations.add(listing);
     hasDueOperation = true;
   }
@@ -213,7 +213,8 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       int availableBytes = requestCredit(first, route, waitingBytes, nowNanos);
       if (availableBytes == 0) {
         if (kind == OperationKind.WRITE && !state.isLocal() && hasStandingQueue()) {
-          state.relieveCoordinator(route, environment.mayCoordinate().getAsBoolean(), nowNanos);
+          state.relieveCoordinator(
+              route, environment.mayCoordinate().getAsBoolean(), backlog.mayShed(), nowNanos);
         }
         return;
       }
@@ -332,7 +333,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private void hedge(Operation operation, Operation.Attempt attempt, long nowNanos) {
     // Handshakes with further homes would only add to the load of nodes that have just started.
     if (latencies.hasConverged(attempt.route) || attempt.isStalled(nowNanos)) {
-      state.requestStandbyLinks();
+      state.linkPlan.requestAllHomes(false, nowNanos);
     }
     Route route =
         createPolicy(operation, attempt.route.isDirect(), nowNanos)
@@ -533,7 +534,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       recordSuccess(attempt, environment.scheduler().getNanos());
     }
     if (!operation.isDone()) {
-      state.requireAllHomes();
+      state.linkPlan.requireAllHomes();
       hasDueOperation = true;
     }
     if (!operation.isDone()

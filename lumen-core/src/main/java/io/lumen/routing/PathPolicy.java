@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Direct: if most traffic belongs to sets that have few homes together, those sets, unless
  *       the sender cannot afford three copies.
- *   <li>Relayed, only from {@link RouterConfig#minRelaySetCount} on: the other sets, if they
- *       outnumber the relays, and have too little traffic to fill the packets of a link each. A new
- *       sender has no traffic yet, so it starts here.
+ *   <li>Relayed, only in a large cluster with many clients: the other sets, if they outnumber the
+ *       relays, and have too little traffic to fill the packets of a link each. A new sender has no
+ *       traffic yet, so it starts here.
  *   <li>Forwarded: the rest.
  * </ul>
  */
@@ -55,6 +56,7 @@ final class PathPolicy {
   private static final int MAX_IDLE_PERIODS = 10;
 
   private final RouterConfig config;
+  private final IntSupplier clientCount;
 
   /** Indexed by replica set; null if the set is not in use. */
   private @Nullable Usage[] usages = new Usage[0];
@@ -83,7 +85,9 @@ final class PathPolicy {
     }
   }
 
-  PathPolicy(RouterConfig config) {
+  /** {@code clientCount} supplies {@link Directory#getMaxClientCount}. */
+  PathPolicy(RouterConfig config, IntSupplier clientCount) {
+    this.clientCount = clientCount;
     this.config = config;
   }
 
@@ -167,10 +171,14 @@ final class PathPolicy {
     remote.forEach(usage -> usage.path = Path.DIRECT);
     remote.removeIf(usage -> usage.replicaSet.findHome(localDiskId) >= 0);
     remote.sort(Comparator.comparingLong(usage -> -usage.recordCount));
-    boolean hasRelays = usages.length >= config.minRelaySetCount();
+    boolean hasRelays =
+        usages.length >= config.minRelaySetCount()
+            && clientCount.getAsInt() >= config.minRelayClientCount();
     boolean isNew =
         sampleCount < MIN_SAMPLE_COUNT
             && (hasRelays || Ring.RACK_COUNT * usages.length > config.maxDirectLinks());
+    // By chance, the first records of a sparse sender can favor a few sets.
+    isDirect &= !(isNew && hasRelays);
     int directCount = isNew ? 0 : countDirectSets(remote);
     List<Usage> others = remote.subList(directCount, remote.size());
     long recordCount = others.stream().mapToLong(usage -> usage.recordCount).sum();

@@ -94,6 +94,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   /** Identifies the scheduled tick. Earlier ones do nothing. */
   private long tickNumber;
 
+  private int maxClientCount;
   private long hedgeNanos;
   private long refreshStartNanos;
 
@@ -176,6 +177,11 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   public boolean isSuspected(long diskId) {
     Topology.Endpoint endpoint = endpoints.get(diskId);
     return endpoint == null || endpoint.isSuspected();
+  }
+
+  @Override
+  public int getMaxClientCount() {
+    return maxClientCount;
   }
 
   @Override
@@ -267,7 +273,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private void tick() {
     long nowNanos = scheduler.getNanos();
     if (idleSource != null) {
-      pollAgain(idleSource);
+      pollAgain(selectNextSource(idleSource));
       return;
     }
     scheduleHedgeTick();
@@ -275,6 +281,26 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     if (nowNanos - hedgeNanos >= 0) {
       pollNextAddress();
     }
+  }
+
+  /**
+   * Returns {@code source}, or a random link of the router if {@code source} is a seed with many
+   * clients. Otherwise the few seeds would answer the polls of all.
+   */
+  private Source selectNextSource(Source source) {
+    List<Link> links =
+        routerLinks != null
+                && seeds.contains(source.address())
+                && source.link().getClientCount() >= RouterConfig.MANY_CLIENTS
+            ? routerLinks.findResponsiveLinks()
+            : List.of();
+    Link link = links.size() <= seeds.size() ? null : links.get(random.nextInt(links.size()));
+    Address address = link == null ? null : findAddress(link.getDiskId());
+    if (link == null || address == null) {
+      return source;
+    }
+    source.close("the router has a link");
+    return new Source(address, link);
   }
 
   /** Starts up to {@code pollCount} polls, {@code delayNanos} apart, until there is a ring. */
@@ -396,6 +422,8 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private void completeRefresh(Source source, long latencyNanos) {
     closeSources("another node has answered");
     idleSource = source;
+    shareWithRouter(source);
+    maxClientCount = Math.max(maxClientCount, source.link().getClientCount());
     hasSwitchedSource = false;
     if (!lacksQuorumAddresses()) {
       untriedAddresses.clear();
@@ -410,6 +438,17 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     scheduleTickAfter(refreshStartNanos + intervalNanos);
     disagreementStartNanos = null;
     clusterChange = null;
+  }
+
+  /** A seed at another address than its member's may be a proxy, which should carry no data. */
+  private void shareWithRouter(Source source) {
+    Hello hello = source.link().getRemoteHello();
+    if (routerLinks != null
+        && hello != null
+        && hello.clusterId() == getHello().clusterId()
+        && source.address().equals(findAddress(hello.diskId()))) {
+      routerLinks.adoptLink(source.link());
+    }
   }
 
   /** Adopts the reply's ring and addresses, or returns why it does not. */

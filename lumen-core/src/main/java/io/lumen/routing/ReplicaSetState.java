@@ -1,9 +1,7 @@
 package io.lumen.routing;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lumen.network.LinkPool;
 import io.lumen.protocol.Versions;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.PeerState;
@@ -12,17 +10,9 @@ import io.lumen.ring.Ring;
 
 /**
  * What the queues of one replica set share beside its {@link HomeGroup}: the path, the homes to
- * connect to and to avoid, and whether the set is saturated.
+ * avoid, and whether the set is saturated.
  */
 final class ReplicaSetState {
-  /** Standby links open over this time, so that they do not delay the first requests. */
-  private static final long MIN_STANDBY_DELAY_NANOS = SECONDS.toNanos(2);
-
-  private static final long STANDBY_DELAY_NANOS_PER_MEMBER = MILLISECONDS.toNanos(60);
-
-  /** A preferred home that is paused accepts a connection, but never completes its handshake. */
-  private static final long MAX_CONNECT_WAIT_NANOS = MILLISECONDS.toNanos(1500);
-
   /**
    * About how long a home lacks the versions that it has missed, so that reads need write-backs.
    */
@@ -32,48 +22,37 @@ final class ReplicaSetState {
   private static final long DETOUR_NANOS = SECONDS.toNanos(20);
 
   final HomeGroup homes;
+  final LinkPlan linkPlan;
 
   private final Directory directory;
-  private final LinkPool links;
   private final boolean isNode;
   private final int preferredIndex;
 
   /** From 1 to 2. It differs between senders, so a home that has recovered gets them gradually. */
   private final double avoidancePerOutage;
 
-  /** Until then, a forwarding sender connects only to its preferred home, unless that one fails. */
-  private final long standbyConnectNanos;
-
   private long suspicionCheckNanos;
   private long saturationEndNanos;
   private long directWriteEndNanos;
   private boolean isDirect;
   private boolean hasReachedHome;
-  private boolean hasStandbyLinks;
-  private boolean areStandbyLinksRequested;
 
   ReplicaSetState(
-      HomeGroup homes, int preferredIndex, int memberCount, RouterEnvironment environment) {
+      HomeGroup homes, int preferredIndex, LinkPlan linkPlan, RouterEnvironment environment) {
     this.homes = homes;
-    this.preferredIndex = homes.getLocalIndex() >= 0 ? homes.getLocalIndex() : preferredIndex;
+    this.preferredIndex = preferredIndex;
     directory = environment.directory();
-    links = environment.links();
     isNode = environment.isNode();
     long nowNanos = environment.scheduler().getNanos();
     suspicionCheckNanos = nowNanos;
     saturationEndNanos = nowNanos;
     directWriteEndNanos = nowNanos;
-    double fraction = environment.random().nextDouble();
-    avoidancePerOutage = 1 + fraction;
-    standbyConnectNanos =
-        nowNanos
-            + MIN_STANDBY_DELAY_NANOS
-            + (long) (fraction * STANDBY_DELAY_NANOS_PER_MEMBER * memberCount);
+    avoidancePerOutage = 1 + environment.random().nextDouble();
+    this.linkPlan = linkPlan;
   }
 
   /** Brings the state of each home up to date. Call it before {@link #createPolicy}. */
   void refresh(boolean isDirectPath, long nowNanos) {
-    isDirect = isDirectPath;
     if (nowNanos - suspicionCheckNanos >= 0) {
       suspicionCheckNanos = nowNanos + HomeGroup.PROBE_ROUND_NANOS;
       for (int index = 0; index < homes.getHomeCount(); index++) {
@@ -82,10 +61,8 @@ final class ReplicaSetState {
         avoidAfterOutage(peer, nowNanos);
       }
     }
-    boolean needsAllHomes = isDirect || isLocal();
-    hasStandbyLinks = hasStandbyLinks || (!needsAllHomes && needsStandbyLinks(nowNanos));
-    homes.refresh(
-        nowNanos, needsAllHomes || hasStandbyLinks ? homes.getAllMask() : 1 << preferredIndex);
+    homes.refresh(nowNanos, linkPlan.updateNeededMask(isDirectPath, nowNanos));
+    isDirect = isDirectPath && linkPlan.allowsDirectPath();
     hasReachedHome = hasReachedHome || (homes.getVotingMask() & ReplicaSet.OLD_HOME_MASK) != 0;
   }
 
@@ -99,17 +76,6 @@ final class ReplicaSetState {
       long baseNanos = peer.hasMissedCopies() ? REPAIR_NANOS : Math.min(outageNanos, REPAIR_NANOS);
       peer.avoidFor((long) (avoidancePerOutage * (double) baseNanos), nowNanos);
     }
-  }
-
-  private boolean needsStandbyLinks(long nowNanos) {
-    PeerState preferred = homes.getPeer(preferredIndex);
-    boolean isOverdue =
-        !preferred.isVoting() && preferred.getOutageNanos(nowNanos) > MAX_CONNECT_WAIT_NANOS;
-    return preferred.getLink().hasFailed()
-        || preferred.getStatus() == PeerState.Status.UNAVAILABLE
-        || preferred.isSuspected()
-        || (nowNanos - standbyConnectNanos >= 0 && links.tryAdmitSpareLinks(nowNanos))
-        || ((areStandbyLinksRequested || isOverdue) && links.tryAdmitOptionalLinks(nowNanos));
   }
 
   /** {@code lateNanos} is the lag from which a home is late for this operation. */
@@ -174,17 +140,7 @@ final class ReplicaSetState {
 
   /** Returns whether the preferred home has never answered, and no other has been tried. */
   boolean hasUntriedHomes() {
-    return !hasReachedHome && !hasStandbyLinks;
-  }
-
-  /** Connects to every home from the next refresh on. */
-  void requireAllHomes() {
-    hasStandbyLinks = true;
-  }
-
-  /** The same, once few other links are opening. */
-  void requestStandbyLinks() {
-    areStandbyLinksRequested = true;
+    return !hasReachedHome && linkPlan.hasOnlyFirstHome();
   }
 
   /** Records that one of the queues for these homes has been waiting for long. */
@@ -202,11 +158,12 @@ final class ReplicaSetState {
    * it uses the credit of each home in turn: this one alone may be the limit, and is never late,
    * because its credit keeps its latency constant.
    */
-  void relieveCoordinator(Route route, boolean mayCoordinate, long nowNanos) {
+  void relieveCoordinator(
+      Route route, boolean mayCoordinate, boolean areOtherSetsFlowing, long nowNanos) {
     if (route.isNone()) {
       return;
     }
-    requestStandbyLinks();
+    linkPlan.requestAllHomes(areOtherSetsFlowing, nowNanos);
     if (mayCoordinate) {
       directWriteEndNanos = nowNanos + DETOUR_NANOS;
     } else if (route instanceof Route.Forwarded forwarded) {

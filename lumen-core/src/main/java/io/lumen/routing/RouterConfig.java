@@ -16,6 +16,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param maxDirectLinks the most nodes to which it sends directly, besides a node's co-replicas
  * @param minRelaySetCount with fewer replica sets, the links that a relay saves cost less than its
  *     hop
+ * @param minRelayClientCount a sender uses relays only once a node has reported this many clients.
+ *     The relays of fewer clients would be a small part of the nodes, and get all the traffic.
+ * @param minDeferralClientCount while a home has this many clients, a {@link LinkPlan} defers the
+ *     links to the others. That is for TLS, because other handshakes cost less than forwarding.
  */
 public record RouterConfig(
     long timeoutNanos,
@@ -24,13 +28,11 @@ public record RouterConfig(
     long maxQueuedBytes,
     int maxResultBytes,
     int maxDirectLinks,
-    int minRelaySetCount) {
-  /**
-   * The default minRelaySetCount. Relays save a node packets only if it has hundreds of senders,
-   * and otherwise concentrate the traffic on a few nodes. Use 25 if they win the comparison on 300
-   * machines; see journal/decisions/relays.md.
-   */
-  private static final int NO_RELAYS = Integer.MAX_VALUE;
+    int minRelaySetCount,
+    int minRelayClientCount,
+    int minDeferralClientCount) {
+  /** The handshakes and packets of fewer clients overload no node. */
+  public static final int MANY_CLIENTS = 12;
 
   public static final RouterConfig DEFAULT =
       new RouterConfig(
@@ -40,7 +42,9 @@ public record RouterConfig(
           32 << 20,
           ReadResult.MAX_BYTES,
           32,
-          NO_RELAYS);
+          25,
+          MANY_CLIENTS,
+          Integer.MAX_VALUE);
 
   /** A longer linger would leave a request too little of its timeout. */
   private static final int MIN_TIMEOUT_PER_LINGER = 10;
@@ -54,10 +58,26 @@ public record RouterConfig(
         DEFAULT.maxQueuedBytes,
         DEFAULT.maxResultBytes,
         DEFAULT.maxDirectLinks,
-        DEFAULT.minRelaySetCount);
+        DEFAULT.minRelaySetCount,
+        DEFAULT.minRelayClientCount,
+        DEFAULT.minDeferralClientCount);
   }
 
   public RouterConfig withMaxDirectLinks(int linkCount) {
+    return withPaths(linkCount, minRelaySetCount, minRelayClientCount, minDeferralClientCount);
+  }
+
+  /** Returns settings that relay from {@code setCount} replica sets on, also for a lone client. */
+  public RouterConfig withMinRelaySetCount(int setCount) {
+    return withPaths(maxDirectLinks, setCount, 0, minDeferralClientCount);
+  }
+
+  public RouterConfig withMinDeferralClientCount(int clientCount) {
+    return withPaths(maxDirectLinks, minRelaySetCount, minRelayClientCount, clientCount);
+  }
+
+  private RouterConfig withPaths(
+      int linkCount, int relaySetCount, int relayClientCount, int deferralClientCount) {
     return new RouterConfig(
         timeoutNanos,
         lingerNanos,
@@ -65,17 +85,8 @@ public record RouterConfig(
         maxQueuedBytes,
         maxResultBytes,
         linkCount,
-        minRelaySetCount);
-  }
-
-  public RouterConfig withMinRelaySetCount(int setCount) {
-    return new RouterConfig(
-        timeoutNanos,
-        lingerNanos,
-        maxPendingBytes,
-        maxQueuedBytes,
-        maxResultBytes,
-        maxDirectLinks,
-        setCount);
+        relaySetCount,
+        relayClientCount,
+        deferralClientCount);
   }
 }

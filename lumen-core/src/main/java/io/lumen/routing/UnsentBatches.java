@@ -11,6 +11,8 @@ final class UnsentBatches {
   /** A request that is cut takes two packets and round trips, and under overload may half fail. */
   static final int CUT_TOLERANCE_BYTES = SendWindow.EFFICIENT_PACKET_BYTES / 2;
 
+  private static final int MAX_SEARCHED_BATCHES = 32;
+
   private final OperationKind kind;
   private final Destination destination;
   private final Operation.Listener listener;
@@ -41,7 +43,11 @@ final class UnsentBatches {
     }
     boolean isTail = position == batches.size();
     Batch batch = isTail ? openBatch : position == 0 ? null : batches.get(position - 1);
-    if (batch == null || batch.isFull() || !batch.acceptsRequest(request)) {
+    if (!acceptsRequest(batch, request) && request.origin != Request.Origin.CALLER) {
+      batch = findAcceptingBatch(request);
+      isTail = batch == null;
+    }
+    if (batch == null || !acceptsRequest(batch, request)) {
       batch = createBatch(request);
       batches.add(position, batch);
     }
@@ -52,6 +58,24 @@ final class UnsentBatches {
       openBatch = nextOpenBatch;
     }
     return batch.isFull();
+  }
+
+  private static boolean acceptsRequest(@Nullable Batch batch, Request request) {
+    return batch != null && !batch.isFull() && batch.acceptsRequest(request);
+  }
+
+  /**
+   * Returns one of the last batches that {@code request} can join, or null. The deadlines of
+   * different senders alternate, so each of their frames would otherwise get a batch of its own.
+   */
+  private @Nullable Batch findAcceptingBatch(Request request) {
+    int endIndex = Math.max(0, batches.size() - MAX_SEARCHED_BATCHES);
+    for (int index = batches.size() - 1; index >= endIndex; index--) {
+      if (acceptsRequest(batches.get(index), request)) {
+        return batches.get(index);
+      }
+    }
+    return null;
   }
 
   private Batch createBatch(Request first) {

@@ -162,6 +162,10 @@ public final class Credentials {
         secret, tls, monitor, channelListener.andThen(listener), rejectionListener);
   }
 
+  public boolean usesTls() {
+    return tls != null;
+  }
+
   /**
    * Adds the handlers that secure an outbound channel.
    *

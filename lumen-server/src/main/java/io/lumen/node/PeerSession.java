@@ -41,6 +41,7 @@ final class PeerSession implements ConnectionHandler, ParallelHandler {
   private @Nullable Caller caller;
   private @Nullable ConnectionHandler replyHandler;
   private @Nullable Hello remote;
+  private boolean isClient;
 
   PeerSession(
       NodeContext context,
@@ -199,6 +200,8 @@ final class PeerSession implements ConnectionHandler, ParallelHandler {
           links.createHello(isRolledBack, handlers.replicaReader().getVotingEpoch()).encode());
       if (remote == null && !isNode) {
         call.caller().setAudit(new FrameAudit(audit));
+        isClient = true;
+        context.credits.addClients(1);
       }
       remote = hello;
       call.caller().setDiskId(hello.diskId());
@@ -234,6 +237,7 @@ final class PeerSession implements ConnectionHandler, ParallelHandler {
   @Override
   public void onClosed(String reason) {
     openSessions.remove(this);
+    context.credits.addClients(isClient ? -1 : 0);
     if (replyHandler != null) {
       replyHandler.onClosed(reason);
     }

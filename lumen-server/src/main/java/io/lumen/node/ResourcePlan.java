@@ -91,7 +91,10 @@ public final class ResourcePlan {
             maxQueuedBytes,
             gateway.maxResultBytes(),
             0,
-            RouterConfig.DEFAULT.minRelaySetCount());
+            // Small nodes share a machine, and could not afford the links to their columns.
+            profile == Profile.SMALL ? Integer.MAX_VALUE : RouterConfig.DEFAULT.minRelaySetCount(),
+            0,
+            RouterConfig.DEFAULT.minDeferralClientCount());
 
     long connectionCount =
         Math.min(

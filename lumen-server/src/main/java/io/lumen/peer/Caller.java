@@ -89,8 +89,14 @@ public final class Caller {
   /** Returns the allowance of a reply that has served {@code byteCount}. */
   int grantCredit(TrafficClass trafficClass, int byteCount) {
     return trafficClass == TrafficClass.CONTROL
-        ? 0
-        : Frame.encodeCredit(creditAccounts.grantCredit(trafficClass, byteCount));
+        ? Frame.encodeClientCount(context.credits.getClientCount())
+        : Frame.encodeCredit(creditAccounts.grantCredit(trafficClass, byteCount, isCoordinator()));
+  }
+
+  /** Returns whether the caller is this node or one of its co-replicas. */
+  private boolean isCoordinator() {
+    return diskId != 0
+        && (diskId == context.getDiskId() || links.getCoReplicaDiskIds().contains(diskId));
   }
 
   /** A client's link that was idle for an interval has nothing that the answer could wait for. */

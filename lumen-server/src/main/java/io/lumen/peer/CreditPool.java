@@ -60,6 +60,10 @@ public final class CreditPool {
     shareNanos = nowNanos;
   }
 
+  int countSenders(long nowNanos) {
+    return senders.countSenders(nowNanos);
+  }
+
   /** One connection's part of the pool. */
   public final class Account {
     private final DecayingSum answeredBytes;
@@ -74,9 +78,12 @@ public final class CreditPool {
       return sender.countSenders(nowNanos);
     }
 
-    /** Records that requests of {@code byteCount} were served, and returns the new credit. */
-    public int grantCredit(int byteCount, long queueNanos, long nowNanos) {
-      sender.recordActivity(nowNanos);
+    /**
+     * Records that requests of {@code byteCount} were served, and returns the new credit, with the
+     * equal shares of {@code weight} senders.
+     */
+    public int grantCredit(int byteCount, int weight, long queueNanos, long nowNanos) {
+      sender.recordActivity(weight, nowNanos);
       if (nowNanos - shareNanos >= SHARE_LIFETIME_NANOS) {
         shareNanos = nowNanos;
         sharedPoolBytes = latestPoolBytes;
@@ -90,8 +97,9 @@ public final class CreditPool {
               / TIME_CONSTANT_PER_QUEUE_TIME;
       long poolBytes = Math.max(sharedPoolBytes, ownBytes);
       long headroomBytes = Math.clamp(poolBytes, MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES);
-      long creditBytes = ownBytes / 2 + (poolBytes / 2 + headroomBytes) / countSenders(nowNanos);
-      long equalBytes = (poolBytes + headroomBytes) / countSenders(nowNanos);
+      int shareCount = Math.ceilDiv(countSenders(nowNanos), weight);
+      long creditBytes = ownBytes / 2 + (poolBytes / 2 + headroomBytes) / shareCount;
+      long equalBytes = (poolBytes + headroomBytes) / shareCount;
       if (equalBytes < SendWindow.EFFICIENT_PACKET_BYTES && creditBytes < MIN_WEIGHTED_BYTES) {
         creditBytes = Math.min(creditBytes, SendWindow.EFFICIENT_PACKET_BYTES);
       }
@@ -99,8 +107,7 @@ public final class CreditPool {
           Math.max(
               creditBytes,
               Math.min(
-                  SendWindow.EFFICIENT_PACKET_BYTES,
-                  MAX_POOL_MULTIPLE * poolBytes / countSenders(nowNanos)));
+                  SendWindow.EFFICIENT_PACKET_BYTES, MAX_POOL_MULTIPLE * poolBytes / shareCount));
       creditBytes = creditBytes * maxPoolBytes / Math.max(maxPoolBytes, poolBytes + headroomBytes);
       return (int) Math.min(creditBytes, initialCreditBytes + MAX_CREDIT_PER_OWN_BYTE * ownBytes);
     }

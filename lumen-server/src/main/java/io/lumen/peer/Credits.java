@@ -18,6 +18,7 @@ public final class Credits {
   private final int maxPoolBytes;
   private final Map<TrafficClass, CreditPool> pools = new EnumMap<>(TrafficClass.class);
   private long anyWaitNanos;
+  private int clientCount;
 
   Credits(Scheduler scheduler, QueueTime queueTime, int maxPoolBytes) {
     this.scheduler = scheduler;
@@ -25,6 +26,25 @@ public final class Credits {
     this.maxPoolBytes = maxPoolBytes;
     packetBudget = new PacketBudget(scheduler.getNanos());
     anyWaitNanos = scheduler.getNanos() - REPORT_LIFETIME_NANOS;
+  }
+
+  /** Counts the open connections of clients, which each reply without credit reports. */
+  public void addClients(int delta) {
+    clientCount += delta;
+  }
+
+  int getClientCount() {
+    return clientCount;
+  }
+
+  /**
+   * Returns how many senders forward writes to this node. Its co-replicas coordinate for about as
+   * many, who must not share the credit of one direct client. Forwarded reads do not count, because
+   * direct clients send them too.
+   */
+  private int countForwardingSenders() {
+    CreditPool pool = pools.get(TrafficClass.FORWARDED_WRITE);
+    return pool == null ? 0 : pool.countSenders(scheduler.getNanos());
   }
 
   /** The accounts of one connection. */
@@ -37,7 +57,7 @@ public final class Credits {
 
     /** A new connection counts as a sender, because its first requests are about to arrive. */
     Accounts() {
-      sender.recordActivity(scheduler.getNanos());
+      sender.recordActivity(1, scheduler.getNanos());
     }
 
     /** See {@link PacketBudget}. */
@@ -57,12 +77,14 @@ public final class Credits {
     }
 
     /** See {@link CreditPool.Account#grantCredit}. */
-    int grantCredit(TrafficClass trafficClass, int byteCount) {
+    int grantCredit(TrafficClass trafficClass, int byteCount, boolean isCoordinator) {
       long nowNanos = scheduler.getNanos();
-      sender.recordActivity(nowNanos);
+      sender.recordActivity(1, nowNanos);
+      int weight =
+          isCoordinator && !trafficClass.isForwarded() ? Math.max(1, countForwardingSenders()) : 1;
       int creditBytes =
           getAccount(trafficClass)
-              .grantCredit(byteCount, queueTime.getNanos(trafficClass), nowNanos);
+              .grantCredit(byteCount, weight, queueTime.getNanos(trafficClass), nowNanos);
       return trafficClass == TrafficClass.REPLICA_WRITE && mustYield(nowNanos)
           ? Math.min(creditBytes, trafficClass.getInitialCreditBytes())
           : creditBytes;

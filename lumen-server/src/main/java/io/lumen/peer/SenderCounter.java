@@ -26,20 +26,26 @@ final class SenderCounter {
     }
   }
 
+  /** Returns the number of active senders. */
+  int countSenders(long nowNanos) {
+    updatePeriod(nowNanos);
+    return Math.max(senderCount, previousSenderCount);
+  }
+
   /** One connection. */
   final class Sender {
     private long lastActivePeriod;
 
-    void recordActivity(long nowNanos) {
+    /** The connection counts as {@code weight} senders. */
+    void recordActivity(int weight, long nowNanos) {
       updatePeriod(nowNanos);
-      senderCount += lastActivePeriod == period ? 0 : 1;
+      senderCount += lastActivePeriod == period ? 0 : weight;
       lastActivePeriod = period;
     }
 
     /** Returns the number of active senders, with this one. */
     int countSenders(long nowNanos) {
-      updatePeriod(nowNanos);
-      return Math.max(senderCount, previousSenderCount) + (period - lastActivePeriod > 1 ? 1 : 0);
+      return SenderCounter.this.countSenders(nowNanos) + (period - lastActivePeriod > 1 ? 1 : 0);
     }
   }
 }

@@ -30,7 +30,7 @@ class CreditPoolTest {
       for (int index = 0; index < (round < 40 ? 1 : senderCount); index++) {
         nowNanos += creditBytes[index] * NANOS_PER_BYTE;
         creditBytes[index] =
-            accounts.get(index).grantCredit(creditBytes[index], QUEUE_NANOS, nowNanos);
+            accounts.get(index).grantCredit(creditBytes[index], 1, QUEUE_NANOS, nowNanos);
       }
     }
 

@@ -21,7 +21,8 @@ class PathPolicyTest {
               .mapToObj(it -> new Member("n" + it, "r" + it % 3, it + 1))
               .toList());
 
-  private final PathPolicy policy = new PathPolicy(RouterConfig.DEFAULT.withMinRelaySetCount(25));
+  private final PathPolicy policy =
+      new PathPolicy(RouterConfig.DEFAULT.withMinRelaySetCount(25), () -> 1);
 
   PathPolicyTest() {
     policy.adoptRing(RING, 0);
@@ -91,7 +92,7 @@ class PathPolicyTest {
 
   @Test
   void senderWithoutRelaysForwardsItsFirstRecordsAndThoseOfManySets() {
-    var defaultPolicy = new PathPolicy(RouterConfig.DEFAULT);
+    var defaultPolicy = new PathPolicy(RouterConfig.DEFAULT, () -> 1);
     defaultPolicy.adoptRing(RING, 0);
 
     defaultPolicy.addSets(3, 4);

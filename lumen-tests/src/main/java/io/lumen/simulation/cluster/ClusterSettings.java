@@ -19,6 +19,9 @@ public record ClusterSettings(
     StorageConfig storage,
     int minRelaySetCount,
     Duration maxClockSkew) {
+  /** The minRelaySetCount that leaves the routers their own rule. */
+  private static final int UNCHANGED_RELAYS = Integer.MAX_VALUE;
+
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(NodeConfig.DEFAULT_EVICTION_DELAY, false);
 
@@ -35,7 +38,7 @@ public record ClusterSettings(
               StorageConfig.DEFAULT.minSegmentBytes(),
               StorageConfig.DEFAULT.maxSegmentBytes(),
               false),
-          RouterConfig.DEFAULT.minRelaySetCount());
+          UNCHANGED_RELAYS);
 
   /** Gives every node the right time. */
   public ClusterSettings(
@@ -45,11 +48,17 @@ public record ClusterSettings(
 
   /** Gives each node a tiny store. */
   public ClusterSettings(Duration evictionDelay, boolean isTraced) {
-    this(evictionDelay, isTraced, StorageConfig.TINY, RouterConfig.DEFAULT.minRelaySetCount());
+    this(evictionDelay, isTraced, StorageConfig.TINY, UNCHANGED_RELAYS);
   }
 
   public ClusterSettings withMinRelaySetCount(int setCount) {
     return new ClusterSettings(evictionDelay, isTraced, storage, setCount, maxClockSkew);
+  }
+
+  RouterConfig applyTo(RouterConfig config) {
+    return minRelaySetCount == UNCHANGED_RELAYS
+        ? config
+        : config.withMinRelaySetCount(minRelaySetCount);
   }
 
   ClusterSettings withMaxClockSkew(Duration skew) {

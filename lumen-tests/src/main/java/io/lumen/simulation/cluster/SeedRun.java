@@ -55,6 +55,9 @@ public final class SeedRun {
   /** Every seed with remainder 1 writes again after its links have closed. */
   private static final int IDLE_SEED_INTERVAL = 5;
 
+  /** In every seed with a remainder below 3, clients defer their links, as many do with TLS. */
+  private static final int LINK_DEFERRAL_SEED_INTERVAL = 11;
+
   /** Every seed with a remainder below 4 also runs a {@link CutoffTraffic}. */
   private static final int CUTOFF_SEED_INTERVAL = 7;
 
@@ -117,6 +120,9 @@ public final class SeedRun {
                 ? RollingUpgrade.OLD_FEATURE_LEVEL
                 : Versions.CURRENT.supportedFeatureLevel());
     counters = cluster.getCounters();
+    if (seed % LINK_DEFERRAL_SEED_INTERVAL < 3) {
+      cluster.setMinDeferralClientCount(1);
+    }
     if (random.nextInt(SEEDS_PER_JAVA_CLIENT) == 0) {
       cluster.addJavaClient();
     } else {

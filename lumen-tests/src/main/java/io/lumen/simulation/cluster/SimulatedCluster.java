@@ -63,6 +63,7 @@ public final class SimulatedCluster {
   private final Map<String, Long> counters = new TreeMap<>();
   private final List<RecordStore> offHeapStores = new ArrayList<>();
   private int addressCount;
+  private int minDeferralClientCount = RouterConfig.DEFAULT.minDeferralClientCount();
 
   /** Starts {@code nodeCount} nodes, initializes their ring, and returns once all vote. */
   public SimulatedCluster(long seed, int nodeCount, ClusterSettings settings) {
@@ -164,6 +165,11 @@ public final class SimulatedCluster {
     startClient(isDirect ? RouterConfig.DEFAULT : FORWARDING_CONFIG);
   }
 
+  /** Sets {@link RouterConfig#minDeferralClientCount} for the clients that start later. */
+  public void setMinDeferralClientCount(int clientCount) {
+    minDeferralClientCount = clientCount;
+  }
+
   private RemoteDirectory startClient(RouterConfig config) {
     SimulatedProcess process = network.startProcess(createAddress("client-" + clients.size()));
     SimulatedThread thread = process.createThread("event-loop");
@@ -176,7 +182,7 @@ public final class SimulatedCluster {
             thread,
             endpoint,
             directory,
-            config.withMinRelaySetCount(settings.minRelaySetCount()),
+            settings.applyTo(config).withMinDeferralClientCount(minDeferralClientCount),
             simulation.createRandom());
     registerClient(new Gateway(router, thread), directory);
     return directory;

@@ -159,12 +159,7 @@ public final class SimulatedNode {
             reason -> handleStop(reason.message()));
     Node node;
     try {
-      node =
-          new Node(
-              config,
-              plan.router.withMinRelaySetCount(settings.minRelaySetCount()),
-              store,
-              environment);
+      node = new Node(config, settings.applyTo(plan.router), store, environment);
     } catch (StorageException e) {
       process.kill();
       disk.killProcess();

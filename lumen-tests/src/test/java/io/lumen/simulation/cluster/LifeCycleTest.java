@@ -200,7 +200,9 @@ class LifeCycleTest {
   void locateEndsAtAShortDeadline() {
     long timeoutNanos = MILLISECONDS.toNanos(400);
     gateway =
-        cluster.addClient(new RouterConfig(timeoutNanos, 0, 64 << 20, 8 << 20, 8 << 20, 3, 100));
+        cluster.addClient(
+            new RouterConfig(
+                timeoutNanos, 0, 64 << 20, 8 << 20, 8 << 20, 3, 100, 0, Integer.MAX_VALUE));
     cluster.getSimulation().runFor(MILLISECONDS.toNanos(1_000));
     a.getProcess().pause();
 
