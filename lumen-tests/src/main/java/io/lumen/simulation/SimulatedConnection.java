@@ -1,5 +1,6 @@
 package io.lumen.simulation;
 
+import io.lumen.network.ParallelHandler;
 import static java.util.Objects.requireNonNull;
 
 import io.lumen.network.Address;
@@ -38,6 +39,7 @@ final class SimulatedConnection implements Connection {
   private final ArrayDeque<Runnable> pausedInput = new ArrayDeque<>();
   private @Nullable SimulatedConnection peer;
   private @Nullable ConnectionHandler handler;
+  private @Nullable ParallelHandler parallelHandler;
   private long connectNanos;
   private long lastInputNanos;
   private long sentBytes;
@@ -108,6 +110,11 @@ final class SimulatedConnection implements Connection {
     }
     unflushedFrames.clear();
     unflushedBytes = 0;
+  }
+
+  @Override
+  public void setParallelHandler(ParallelHandler newHandler) {
+    parallelHandler = newHandler;
   }
 
   @Override
@@ -268,7 +275,7 @@ final class SimulatedConnection implements Connection {
       }
     } else if (bytes == null) {
       segments.remove();
-      receiver.deliverInput(() -> receiver.closeWithReason("Closed by the peer"));
+      receiver.deliverInput(receiver::receiveEndOfStream);
     } else if (reserveSlice(segment.streamOffset() + bytes.capacity())) {
       receiver.lastInputNanos = simulation.getNanos();
       return false;
@@ -324,13 +331,45 @@ final class SimulatedConnection implements Connection {
     return true;
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // The sender allocated the buffer for this frame.
   private void receiveFrame(ByteBuffer bytes) {
+    ParallelInput parallelInput = thread.getParallelInput();
+    if (parallelInput == null
+        || parallelHandler == null
+        || !parallelInput.tryAddFrame(this, parallelHandler, bytes)) {
+      deliverFrame(bytes);
+    }
+  }
+
+  private void receiveEndOfStream() {
+    ParallelInput parallelInput = thread.getParallelInput();
+    if (parallelInput != null) {
+      parallelInput.runPhase();
+    }
+    closeWithReason("Closed by the peer");
+  }
+
+  void reportTakenFrame(ByteBuffer bytes) {
+    recordReceivedFrame(bytes);
+    if (handler instanceof TakenFrameListener listener) {
+      listener.onTakenFrame(Frame.decode(bytes, 0));
+    }
+  }
+
+  private void recordReceivedFrame(ByteBuffer bytes) {
+    process.getReceivedFrames().recordMessage(bytes.capacity());
+    network.recordTrace(bytes);
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // The sender allocated the buffer for this frame.
+  void deliverFrame(ByteBuffer bytes) {
     if (isClosed) {
       return;
     }
-    process.getReceivedFrames().recordMessage(bytes.capacity());
-    network.recordTrace(bytes);
+    recordReceivedFrame(bytes);
     ByteBuffer received = network.moveToReceiveBuffer(bytes);
     try {
       Frame.readSize(received, 0, Frame.MAX_BODY_BYTES);

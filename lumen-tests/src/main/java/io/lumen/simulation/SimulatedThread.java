@@ -1,5 +1,7 @@
 package io.lumen.simulation;
 
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import io.lumen.network.Network;
 import io.lumen.network.Scheduler;
 import java.util.ArrayDeque;
@@ -27,6 +29,7 @@ public final class SimulatedThread implements Scheduler {
   private Runnable taskListener = () -> {};
   private LongSupplier scanCounter = () -> 0;
   private long chargedScanCount;
+  private @Nullable ParallelInput parallelInput;
   private boolean isPaused;
   private double cpuShare = UNLIMITED_CPU;
 
@@ -97,6 +100,15 @@ public final class SimulatedThread implements Scheduler {
     long count = scanCounter.getAsLong();
     consumeCpu((count - chargedScanCount) * CpuCosts.SCANNED_RECORD_NANOS);
     chargedScanCount = count;
+  }
+
+  /** Makes this thread take a part of its frames through parallel phases. */
+  public void enableParallelInput(RandomGenerator random) {
+    parallelInput = new ParallelInput(this, random);
+  }
+
+  @Nullable ParallelInput getParallelInput() {
+    return parallelInput;
   }
 
   /** Gives the thread this fraction of a core, or {@link #UNLIMITED_CPU}. */

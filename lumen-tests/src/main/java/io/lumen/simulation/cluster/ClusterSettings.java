@@ -71,12 +71,13 @@ public record ClusterSettings(
         evictionDelay, isTraced, moveOffHeap(storage), minRelaySetCount, maxClockSkew);
   }
 
+  /** A parallel phase takes writes only if the commit buffer has at least 512 KiB. */
   static StorageConfig moveOffHeap(StorageConfig config) {
     return new StorageConfig(
         config.memoryLimitBytes(),
         config.pageBytes(),
         true,
-        config.commitBufferBytes(),
+        StorageConfig.SMALL.commitBufferBytes(),
         config.minSegmentBytes(),
         config.maxSegmentBytes(),
         config.isMovedDirectory());

@@ -69,7 +69,7 @@ public final class SeedRun {
   /** Less than the time by which a cut-off is created in advance. */
   private static final Duration CUTOFF_CLOCK_SKEW = Duration.ofSeconds(5);
 
-  /** One seed in this many has the native table, and replays its logs in shards. */
+  /** One seed in this many has the native table, parallel phases, and a replay in shards. */
   private static final int SEEDS_PER_OFF_HEAP_SEED = 3;
 
   /** In one seed of this many, the direct client has the Java client's workers. */

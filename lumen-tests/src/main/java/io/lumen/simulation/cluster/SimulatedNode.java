@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.simulation.TakenFrameListener;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -129,6 +130,7 @@ public final class SimulatedNode {
     }
     if (isOffHeap) {
       cluster.addOffHeapStore(store);
+      eventLoop.enableParallelInput(random.split());
       cluster.getCounters().merge("records replayed in shards", store.getRecordCount(), Long::sum);
     }
     ClusterSettings settings = cluster.getSettings();
@@ -417,7 +419,7 @@ public final class SimulatedNode {
   }
 
   /** Shows the requests of one connection to the listeners. */
-  private final class ObservedSession implements ConnectionHandler {
+  private final class ObservedSession implements ConnectionHandler, TakenFrameListener {
     private final Run owner;
     private final ConnectionHandler session;
     private long senderDiskId;
@@ -434,6 +436,17 @@ public final class SimulatedNode {
 
     @Override
     public void onFrame(Frame frame) {
+      observeFrame(frame);
+      session.onFrame(frame);
+    }
+
+    @Override
+    public void onTakenFrame(Frame frame) {
+      cluster.incrementCounter("parallel " + frame.type());
+      observeFrame(frame);
+    }
+
+    private void observeFrame(Frame frame) {
       if (frame.type() == FrameType.HELLO) {
         senderDiskId = Hello.decode(frame.body()).diskId();
       }
@@ -441,7 +454,6 @@ public final class SimulatedNode {
         owner.witnessedCommits.merge(senderDiskId, frame.durableCommit(), Math::max);
         cluster.getListeners().forEach(it -> it.onRequest(SimulatedNode.this, senderDiskId, frame));
       }
-      session.onFrame(frame);
     }
 
     @Override

@@ -34,6 +34,8 @@ abstract class SeedRangeFixture {
           "records replayed in shards",
           "workers of Java clients",
           "exits with suspect records",
+          "parallel REPLICATE",
+          "parallel READ_RECORDS",
           "RESP reads",
           "HTTP writes",
           "faults at GET_WATERMARK",
