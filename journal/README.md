@@ -73,6 +73,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A client that never fetched the new ring](decisions/ring-refresh.md): current
 - [Token allocation](decisions/ring.md): current
 - [The router: one state for each peer, and one function for the route](decisions/router.md): current
+- [The entry points, native paths and wrong clocks in the random seeds](decisions/seed-coverage.md): current
 - [A node with an incomplete table asks its seeds over TCP](decisions/seed-exchange-over-tcp.md): current
 - [Admission by packets and handshakes](decisions/send-interval.md): current
 - [Counts and events of silent meters](decisions/silent-counts.md): current
@@ -475,7 +476,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/routing
 
-- [Five of 2,000 new seeds fail availability or liveness](bugs/routing/five-of-2000-seeds-fail.md): open
+- [Five of 2,000 new seeds failed availability or liveness](bugs/routing/five-of-2000-seeds-fail.md): fixed
 - [An idle router refused new keys for homes that were no longer full](bugs/routing/idle-router-remembers-full-homes.md): fixed
 - [Requests waited for a home that was known to be unresponsive](bugs/routing/requests-wait-for-an-unresponsive-home.md): fixed
 - [A Java scan failed unless the client reached two homes](bugs/routing/scan-needs-links-to-two-homes.md): fixed

@@ -48,6 +48,5 @@ would rewrite its logs while it fills.
 
 - Pipelined `METER.RESET` commands run one at a time: a tester saw about 30 a second. Java batches and swaps by a plain write do not have that limit.
 - `lumen-experiments/independent-check` still sends the resets of 0.3.0, and its life-cycle checker has their semantics.
-- The random seeds make no suspect records, and do not run `FastPath`. Scripted tests cover both.
-- The availability checker exempts a key with two values also after its third home is `DOWN`. Only `MajorityValueTest` checks that such reads resume.
+- Suspect records, `FastPath` and a narrower exemption for two values reached the random seeds [later](seed-coverage.md).
 - Of 4,000 new seeds on 258f264f, three fail: [10513](../bugs/overload/late-write-waits-behind-a-refused-value.md), and [21027 and 21222](../bugs/restart/omission-outlasts-a-full-disk.md).

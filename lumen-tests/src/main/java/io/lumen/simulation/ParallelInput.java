@@ -1,22 +1,20 @@
 package io.lumen.simulation;
 
-import io.lumen.protocol.FrameType;
-import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.network.ParallelHandler;
 import io.lumen.network.ParallelStage;
 import io.lumen.protocol.Frame;
-import io.lumen.protocol.ProtocolException;
+import io.lumen.protocol.FrameType;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -71,7 +69,8 @@ final class ParallelInput {
   boolean tryAddFrame(SimulatedConnection connection, ParallelHandler handler, ByteBuffer bytes) {
     if (inputs.isEmpty()) {
       FrameType type = Frame.decode(bytes, 0).type();
-      if ((type != FrameType.REPLICATE && type != FrameType.READ_RECORDS) || random.nextInt(3) == 0) {
+      if ((type != FrameType.REPLICATE && type != FrameType.READ_RECORDS)
+          || random.nextInt(3) == 0) {
         return false;
       }
       eventLoop.schedule(random.nextLong(MAX_PHASE_DELAY_NANOS), this::runPhase);
@@ -104,7 +103,8 @@ final class ParallelInput {
 
   /** Gives random threads a group and a ticket each, and returns them in that order. */
   private List<Integer> readGroups(ParallelStage stage, List<Input> phaseInputs) {
-    List<Integer> idleIndexes = new ArrayList<>(IntStream.range(0, groupBuffers.size()).boxed().toList());
+    List<Integer> idleIndexes =
+        new ArrayList<>(IntStream.range(0, groupBuffers.size()).boxed().toList());
     Collections.shuffle(idleIndexes, random);
     List<Input> readable = new ArrayList<>(phaseInputs);
     readable.removeIf(input -> input.unreadFrames.isEmpty());

@@ -1,11 +1,11 @@
 package io.lumen.simulation;
 
-import io.lumen.network.ParallelHandler;
 import static java.util.Objects.requireNonNull;
 
 import io.lumen.network.Address;
 import io.lumen.network.Connection;
 import io.lumen.network.ConnectionHandler;
+import io.lumen.network.ParallelHandler;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.ProtocolException;
 import java.nio.ByteBuffer;

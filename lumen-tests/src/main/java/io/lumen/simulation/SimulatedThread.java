@@ -1,13 +1,13 @@
 package io.lumen.simulation;
 
-import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import io.lumen.network.Network;
 import io.lumen.network.Scheduler;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread of a {@link SimulatedProcess}. While the thread or its process is paused, tasks that

@@ -1,6 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.simulation.TakenFrameListener;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,6 +24,7 @@ import io.lumen.simulation.SimulatedDisk;
 import io.lumen.simulation.SimulatedEndpoint;
 import io.lumen.simulation.SimulatedProcess;
 import io.lumen.simulation.SimulatedThread;
+import io.lumen.simulation.TakenFrameListener;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import io.lumen.storage.StorageException;

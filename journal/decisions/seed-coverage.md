@@ -1,0 +1,49 @@
+# The entry points, native paths and wrong clocks in the random seeds
+
+Status: current.
+
+The seeds called routers directly, on heap tables with one thread and the right time. A quarter of the recorded bugs are in the entry points, and
+the speed work has moved most writes of a real node to paths that no seed ran.
+
+## What was added, and the evidence that it runs
+
+Counts are totals of `scripts/simulate`. A mutation runs with `--mutation`.
+
+| Addition | Seeds | Count | Mutation, and the seeds that detect it |
+|---|---|---|---|
+| RESP and HTTP on the node's event loop (`PortTraffic`) | 1/2 | 71,846 commands and 11,197 requests in 500 seeds | `RESP_READ_MISSES_EARLIER_WRITE` and `RESP_WRITE_PASSES_READ`: 3 of 8 each |
+| The Java client's workers (`JavaClientProcess`) | 1/3 | 452 workers in 500 seeds | |
+| Parallel phases (`ParallelInput`) | 1/3 | 57,073 writes and 17,910 reads in 90 seeds | `PARALLEL_WRITE_IS_NOT_LOGGED`: 1 of 6 |
+| `FastPath`, with direct receive buffers and values of one size | The same | | `FAST_PATH_SKIPS_CUTOFF`: 12 of 180 |
+| Replay in shards | The same | 92,517 records in 500 seeds | `REPLAY_OMITS_SHARD_TOTALS`: 3 of 30 |
+| Suspect records, after a recovery at level 3 | 1/20 | 40 exits in 16 such seeds | |
+| Clocks that step by up to 6 h, or 5 s beside cut-offs | 1/4 | 266 faults in 500 seeds | |
+| Faults at `GET_WATERMARK`, `QUERY` and `LIST_CHANGES` | All | 404, 165 and 151 in 500 seeds | |
+
+`SeedRangeFixture` requires these counts to be positive.
+
+## Changes to the checks
+
+- **Stricter:** a read of two values is exempt from `AVAILABILITY` only for the key's highest version, and only until the third home is `DOWN`, lost or being evicted.
+  `ConflictAvailabilityTest` shows that it detects `CONFLICT_WAITS_FOR_DOWN_HOME`, which 30 random seeds did not.
+- **In seeds with wrong clocks,** the bounds on a write's time and on the start of a closing widen by the seed's maximum skew, and a home may limit an imported time to
+  its own clock. The manual lets the homes' clocks decide both. Other seeds have a skew of 0, and the same bounds as before.
+- A RESP reply does not show the generation, so the check passes if any permitted version matches, and counts the lowest as read.
+
+## What went wrong
+
+- Upgrade seeds alone made no suspect records in 200 seeds, so some now recover first.
+- The client kept its detector of sequential writes in a static thread-local variable. A seed then depended on the earlier ones of its thread, which `SeedReplayTest` caught.
+
+## Not covered
+
+- **The mirror.** It blocks real threads on two `LumenClient`s and reads the real clock, and a `SimulatedCluster` owns its `Simulation`. The seeds check the feed that it reads, and imports like its writes.
+- Races between the threads of a phase: groups run one after another, in the order of their tickets.
+- RESP and HTTP requests with several keys, their scans, and exhausted quotas. The Java client's batch splitter and the failure of a worker have only `SimulatedWorkersTest`.
+- Wrong clocks on clients, or beside silent listings.
+
+## Runs
+
+| Seeds | Code | Failures |
+|---|---|---|
+| 50001 to 50500 | All additions but the parallel phases and the recovery at level 3 | 0 |
