@@ -104,8 +104,19 @@ final class PartitionIndex {
     if (!subTable.hasTotals()) {
       int[] slots = new int[subTable.getRecordCount() + 1];
       int count = subTable.collectSlots(subTable.getStart(), subTable.getEnd(), slots);
-      subTable.setTotals(
-          sumRecordBytes(subTable, slots, count), computeDigest(subTable, slots, count));
+      long byteCount = 0;
+      long digest = 0;
+      for (int index = 0; index < count; index++) {
+        if (index % FastPath.KEY_COUNT == 0) {
+          prefetchHeaders(subTable, slots, index, Math.min(index + FastPath.KEY_COUNT, count));
+        }
+        long address = Entries.getAddress(subTable.getEntry(slots[index]));
+        ByteBuffer buffer = allocator.getBuffer(address);
+        int offset = SlabAllocator.getOffset(address);
+        byteCount += Records.getSize(buffer, offset);
+        digest ^= RecordTable.computeDigest(subTable.getKeyHash(slots[index]), buffer, offset);
+      }
+      subTable.setTotals(byteCount, digest);
     }
   }
 
@@ -159,25 +170,21 @@ final class PartitionIndex {
     allocator.free(subTable.getAddress());
   }
 
-  /** A loop of its own, short enough for the cache misses on the records to overlap. */
-  private long sumRecordBytes(SubTable subTable, int[] slots, int slotCount) {
-    long byteCount = 0;
-    for (int index = 0; index < slotCount; index++) {
-      long address = Entries.getAddress(subTable.getEntry(slots[index]));
-      byteCount += Records.getSize(allocator.getBuffer(address), SlabAllocator.getOffset(address));
+  /** Loads the record headers of {@code slots[start, end)}, and their buffer objects. */
+  private void prefetchHeaders(SubTable subTable, int[] slots, int start, int end) {
+    if (allocator.isOffHeap()) {
+      var prefetcher = new Prefetcher(end - start);
+      for (int index = start; index < end; index++) {
+        long address = Entries.getAddress(subTable.getEntry(slots[index]));
+        prefetcher.setLine(index - start, allocator.getNativeAddress(address));
+      }
+      prefetcher.loadLines(end - start);
+      int sum = 0;
+      for (int index = start; index < end; index++) {
+        sum += allocator.getBuffer(Entries.getAddress(subTable.getEntry(slots[index]))).limit();
+      }
+      Prefetcher.consume(sum);
     }
-    return byteCount;
-  }
-
-  private long computeDigest(SubTable subTable, int[] slots, int slotCount) {
-    long digest = 0;
-    for (int index = 0; index < slotCount; index++) {
-      long address = Entries.getAddress(subTable.getEntry(slots[index]));
-      long keyHash = subTable.getKeyHash(slots[index]);
-      ByteBuffer buffer = allocator.getBuffer(address);
-      digest ^= RecordTable.computeDigest(keyHash, buffer, SlabAllocator.getOffset(address));
-    }
-    return digest;
   }
 
   private SubTable addSubTable(long start, int subTableDepth, int slotBits) {
