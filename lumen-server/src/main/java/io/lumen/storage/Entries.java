@@ -18,13 +18,32 @@ final class Entries {
   private static final int COMMIT_SHIFT = SlabAllocator.ADDRESS_BITS + 1;
   private static final long COMMIT_MASK = -1L >>> COMMIT_SHIFT;
 
-  /** Accepts the records that were last logged at least {@code minAge} commits ago. */
-  record AgeFilter(long openCommit, long minAge) {
-    static final AgeFilter ALL = new AgeFilter(0, 0);
+  /**
+   * Accepts the records that were last logged at least {@code minAge} commits ago.
+   *
+   * @param nextMinAge the same limit for the expected next sweep: from 1 to {@code minAge}, unless
+   *     that is 0
+   */
+  record AgeFilter(long openCommit, long minAge, long nextMinAge) {
+    static final AgeFilter ALL = new AgeFilter(0, 0, 0);
+
+    /** Accepts the records of commits below {@code endCommit}, at most {@code openCommit}. */
+    static AgeFilter forCommitsBefore(long openCommit, long endCommit, long nextEndCommit) {
+      return new AgeFilter(openCommit, openCommit - endCommit + 1, openCommit - nextEndCommit + 1);
+    }
+
+    /** Returns the lowest commit that it rejects. */
+    long getEndCommit() {
+      return openCommit - minAge + 1;
+    }
+
+    AgeFilter getNextFilter() {
+      return new AgeFilter(openCommit, nextMinAge, nextMinAge);
+    }
 
     /** Returns the lowest unsigned entry that is too young, unless those wrap around. */
     long getFirstYoungEntry() {
-      return (openCommit - minAge + 1) << COMMIT_SHIFT;
+      return getEndCommit() << COMMIT_SHIFT;
     }
 
     /** Returns the highest unsigned entry that is too young, unless those wrap around. */

@@ -48,6 +48,9 @@ final class LogCleaner {
   private Checkpoint target = new Checkpoint(0, 0, 0);
   private @Nullable SpaceSweep sweep;
 
+  /** The commit that the next pass is expected to have as its target, and not below the present. */
+  private long nextTargetCommit;
+
   /** The start position that the open commit may carry. */
   private long startPosition;
 
@@ -232,12 +235,19 @@ final class LogCleaner {
     double share = isUrgent ? 1 : pace.getSweepFraction();
     copyBudgetBytes = Math.max(timedBytes, Math.min(computeCopyBudgetBytes(), MAX_STEP_COPY_BYTES));
     long slotCount = Math.min((long) (tables.getSlotCount() * share) + 1, MAX_STEP_SLOTS);
-    long minAge = log.getOpenCommit() - target.commit() + 1;
-    if (currentSweep.scanSlots(slotCount, new AgeFilter(log.getOpenCommit(), minAge))) {
+    AgeFilter filter =
+        AgeFilter.forCommitsBefore(log.getOpenCommit(), target.commit(), nextTargetCommit);
+    if (currentSweep.scanSlots(slotCount, filter)) {
       sweep = null;
       metadata.markDirtyBefore(target.commit());
       startPosition = target.position();
     }
+  }
+
+  /** Adds a margin of a sixteenth of a pass, for the growth of the live bytes. */
+  private long predictNextTargetCommit(long passBytes) {
+    Checkpoint next = checkpoints.findAtOrAfter(target.position() + passBytes + passBytes / 16);
+    return (next == null ? target : next).commit();
   }
 
   private long computeCopyBudgetBytes() {
@@ -277,6 +287,7 @@ final class LogCleaner {
       return null;
     }
     target = checkpoint;
+    nextTargetCommit = predictNextTargetCommit(normalPassBytes);
     sweep = new SpaceSweep(tables, this::copy);
     return sweep;
   }

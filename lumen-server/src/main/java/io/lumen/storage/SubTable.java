@@ -5,6 +5,7 @@ import io.lumen.protocol.Positions;
 import io.lumen.storage.Entries.AgeFilter;
 import io.lumen.storage.Entries.ChangeFilter;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import org.agrona.UnsafeApi;
 
 /**
@@ -63,6 +64,14 @@ final class SubTable {
    */
   private final byte[] bucketKeyCounts;
 
+  /**
+   * Includes each cache line with an entry of a commit below {@link #markedEndCommit}. No write can
+   * change that, because it stores the open commit. One scan so serves two passes of the cleaner.
+   */
+  private final BitSet oldLines;
+
+  private long markedEndCommit;
+
   SubTable(
       SlabAllocator allocator, PartitionSummaries summaries, long start, int depth, int slotBits) {
     this.summaries = summaries;
@@ -73,6 +82,7 @@ final class SubTable {
         getSlotCount() > Limits.MAX_KEYS_PER_POSITION
             ? new byte[getSlotCount() / SLOTS_PER_BUCKET]
             : NO_BUCKETS;
+    oldLines = new BitSet(getSlotCount() / SLOTS_PER_LINE);
     allocateSlots(allocator);
     for (int offset = 0, end = getSlotCount() * SLOT_BYTES; offset < end; offset += ZEROS.length) {
       buffer.put(baseOffset + offset, ZEROS, 0, Math.min(ZEROS.length, end - offset));
@@ -233,18 +243,56 @@ final class SubTable {
    * slots}, and returns their number. It is below the array's length only if there are no more.
    */
   int collectAcceptedSlots(int startSlot, AgeFilter filter, int[] slots) {
-    if (startSlot == 0) {
-      prefetchSlots();
+    if (filter.minAge() == 0) {
+      return collectOccupiedSlots(startSlot, slots);
+    } else if (filter.getEndCommit() > markedEndCommit) {
+      markOldLines(filter.getNextFilter());
+    } else if (startSlot == 0) {
+      prefetchOldLines();
     }
     int count = 0;
-    for (int slot = startSlot; count < slots.length; slot++) {
-      slot = findAcceptedSlot(slot, filter);
-      if (slot == getSlotCount()) {
-        break;
+    for (int line = oldLines.nextSetBit(startSlot / SLOTS_PER_LINE);
+        line >= 0;
+        line = oldLines.nextSetBit(line + 1)) {
+      int endSlot = (line + 1) * SLOTS_PER_LINE;
+      for (int slot = Math.max(startSlot, line * SLOTS_PER_LINE); slot < endSlot; slot++) {
+        if (filter.accepts(getEntry(slot))) {
+          slots[count++] = slot;
+          if (count == slots.length) {
+            return count;
+          }
+        }
       }
-      slots[count++] = slot;
     }
     return count;
+  }
+
+  private int collectOccupiedSlots(int startSlot, int[] slots) {
+    int count = 0;
+    for (int slot = startSlot; slot < getSlotCount() && count < slots.length; slot++) {
+      slots[count] = slot;
+      count += getEntry(slot) == Entries.NONE ? 0 : 1;
+    }
+    return count;
+  }
+
+  private void markOldLines(AgeFilter filter) {
+    prefetchSlots();
+    oldLines.clear();
+    for (int slot = findAcceptedSlot(0, filter);
+        slot < getSlotCount();
+        slot = findAcceptedSlot(slot + 1, filter)) {
+      oldLines.set(slot / SLOTS_PER_LINE);
+    }
+    markedEndCommit = filter.getEndCommit();
+  }
+
+  private void prefetchOldLines() {
+    int sum = 0;
+    for (int line = -1; (line = oldLines.nextSetBit(line + 1)) >= 0; ) {
+      sum += (int) getEntry(line * SLOTS_PER_LINE);
+    }
+    Prefetcher.consume(sum);
   }
 
   /**

@@ -17,27 +17,33 @@ class AgeFilterTest {
   /** An entry keeps 28 bits of its commit number, of which the highest is its sign. */
   @ParameterizedTest
   @ValueSource(longs = {MAX_AGE, 1L << 27, 1L << 28, 3L << 28})
-  void nativeSweepFindsExactlyTheOldEntriesAroundCommit(long centerCommit) {
+  void sweepsBetweenWritesFindExactlyTheOldEntries(long centerCommit) {
     var random = new SplittableRandom(1);
     var allocator = new SlabAllocator(Memory.MAPPED, StorageConfig.SMALL.pageBytes());
     var subTable = new SubTable(allocator, new PartitionSummaries(), 0, 0, SLOT_BITS);
-    for (long commit = Math.max(MAX_AGE, centerCommit - MAX_AGE);
-        commit <= centerCommit + 2 * MAX_AGE;
+    long[] commits = new long[subTable.getSlotCount()];
+    for (long commit = Math.max(1, centerCommit - 4 * MAX_AGE);
+        commit <= centerCommit + 4 * MAX_AGE;
         commit++) {
-      int[] ages = random.ints(subTable.getSlotCount(), -MAX_AGE, MAX_AGE).toArray();
-      for (int slot = 0; slot < ages.length; slot++) {
-        long entry = Entries.create(random.nextBoolean() ? 1 : MAX_ADDRESS, commit - ages[slot]);
-        entry = random.nextBoolean() ? entry : Entries.markCopied(entry, commit - ages[slot]);
-        subTable.setEntry(slot, ages[slot] < 0 ? Entries.NONE : entry);
+      for (int slot : random.ints(commits.length / MAX_AGE, 0, commits.length).toArray()) {
+        long entry = Entries.create(random.nextBoolean() ? 1 : MAX_ADDRESS, commit);
+        subTable.setEntry(slot, random.nextBoolean() ? entry : Entries.markCopied(entry, commit));
+        commits[slot] = commit;
       }
-      for (int minAge : IntStream.rangeClosed(0, MAX_AGE).toArray()) {
-        int[] slots = new int[ages.length + 1];
+      int minAge = random.nextInt(MAX_AGE);
+      var filter = new AgeFilter(commit, minAge, minAge == 0 ? 0 : random.nextInt(minAge) + 1);
+      long maxCommit = commit - minAge;
+      int startSlot = random.nextBoolean() ? 0 : random.nextInt(commits.length);
+      int[] slots = new int[random.nextInt(1, commits.length)];
 
-        int count = subTable.collectAcceptedSlots(0, new AgeFilter(commit, minAge), slots);
+      int count = subTable.collectAcceptedSlots(startSlot, filter, slots);
 
-        assertThat(Arrays.copyOf(slots, count))
-            .isEqualTo(IntStream.range(0, ages.length).filter(it -> ages[it] >= minAge).toArray());
-      }
+      assertThat(Arrays.copyOf(slots, count))
+          .isEqualTo(
+              IntStream.range(startSlot, commits.length)
+                  .filter(slot -> commits[slot] != 0 && commits[slot] <= maxCommit)
+                  .limit(slots.length)
+                  .toArray());
     }
     allocator.close();
   }
