@@ -71,7 +71,9 @@ final class ScratchCluster implements AutoCloseable {
       var listener =
           new ListenerConfig(
               address.host(), address.port(), credentials.directory, credentials.isPlaintext, null);
-      nodes.add(NodeProcess.startScratch(config, listener, directory.resolve(name)));
+      // One node gets the code of the parallel phases compiled, if a real one can use it.
+      int workerCount = nodes.isEmpty() && Runtime.getRuntime().availableProcessors() > 1 ? 1 : 0;
+      nodes.add(NodeProcess.startScratch(config, listener, directory.resolve(name), workerCount));
     }
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     var options = ClientOptions.forSeeds(addresses).withCredentials(credentials.loadForClient());

@@ -20,7 +20,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,19 +75,19 @@ public final class NettyNetwork implements Network {
         Epoll.isAvailable()
             ? HalfCloseEpollHandler.createFactory(maxSocketsPerTurn)
             : NioIoHandler.newFactory();
-    return PollingEventLoop.create(threadFactory, ioFactory);
+    return PollingEventLoop.create(threadFactory, ioFactory, null);
   }
 
-  /** Creates the event loop of a node, on epoll. It uses the readers while {@code isSaturated}. */
+  /** Creates the event loop of a node, on epoll. It uses the readers while it is saturated. */
   public static EventLoop startNodeEventLoop(
-      String threadName, ReaderPool readers, BooleanSupplier isSaturated) {
+      String threadName, ReaderPool readers, SaturationDetector detector) {
     if (readers.getThreadCount() == 1) {
       return startEventLoop(threadName, NODE_SOCKETS_PER_TURN);
     }
     IoHandlerFactory epoll = HalfCloseEpollHandler.createFactory(NODE_SOCKETS_PER_TURN);
     return PollingEventLoop.create(
         new DefaultThreadFactory(threadName, true),
-        executor -> new ParallelInputHandler(epoll.newHandler(executor), readers, isSaturated));
+        executor -> new ParallelInputHandler(epoll.newHandler(executor), readers, detector), detector);
   }
 
   /** Closes the loop's channels, and waits for its thread to end. */

@@ -12,7 +12,6 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,16 +27,15 @@ final class ParallelInputHandler extends ForwardingIoHandler {
   private static final int MAX_SOCKETS_PER_PHASE = 64;
 
   private final ReaderPool readers;
-  private final BooleanSupplier isSaturated;
+  private final SaturationDetector detector;
   private final DeferredFlushes flushes = new DeferredFlushes();
   private final List<SocketInput> inputs = new ArrayList<>();
   private boolean isEnabled;
 
-  /** {@code isSaturated} is asked once in each turn. */
-  ParallelInputHandler(IoHandler delegate, ReaderPool readers, BooleanSupplier isSaturated) {
+  ParallelInputHandler(IoHandler delegate, ReaderPool readers, SaturationDetector detector) {
     super(delegate);
     this.readers = readers;
-    this.isSaturated = isSaturated;
+    this.detector = detector;
   }
 
   @Override
@@ -47,8 +45,11 @@ final class ParallelInputHandler extends ForwardingIoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    isEnabled = isSaturated.getAsBoolean();
-    int eventCount = super.run(flushes.isEmpty() ? context : NON_BLOCKING);
+    isEnabled = detector.isSaturated();
+    boolean canBlock = flushes.isEmpty() && context.canBlock();
+    detector.setSleeping(canBlock);
+    int eventCount = super.run(canBlock ? context : NON_BLOCKING);
+    detector.setSleeping(false);
     // A poll returns a limited number of sockets, and the next one continues with the others.
     for (int previousCount = 0;
         inputs.size() - previousCount >= Network.NODE_SOCKETS_PER_TURN / 2
@@ -99,6 +100,7 @@ final class ParallelInputHandler extends ForwardingIoHandler {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
+      detector.setSleeping(false);
       boolean isOnlyReadable = ((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN);
       if (!(isEnabled && isOnlyReadable && tryAddInput())) {
         delegate.handle(registration, event);

@@ -24,6 +24,7 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
   /** Events are counted for at least this many poll intervals. */
   private static final int MIN_POLLS_PER_PERIOD = 2;
 
+  private final @Nullable SaturationDetector detector;
   private volatile @Nullable Thread parkedThread;
   private long periodStartNanos = System.nanoTime();
   private long pollingEndNanos = periodStartNanos;
@@ -31,17 +32,18 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
   private long periodEventCount;
   private boolean isInputFrequent;
 
-  private PollingEventLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory ioFactory) {
+  private PollingEventLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory ioFactory, @Nullable SaturationDetector detector) {
     super(group, executor, ioFactory);
+    this.detector = detector;
   }
 
-  /** Returns the only loop of a new group. */
-  static EventLoop create(ThreadFactory threadFactory, IoHandlerFactory ioFactory) {
+  /** Returns the only loop of a new group. It reports its sleep between polls to the detector. */
+  static EventLoop create(ThreadFactory threadFactory, IoHandlerFactory ioFactory, @Nullable SaturationDetector detector) {
     return new MultiThreadIoEventLoopGroup(1, threadFactory, ioFactory) {
       @Override
       protected IoEventLoop newChild(
           Executor executor, IoHandlerFactory factory, Object... unused) {
-        return new PollingEventLoop(this, executor, factory);
+        return new PollingEventLoop(this, executor, factory, detector);
       }
     }.next();
   }
@@ -78,6 +80,9 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
     parkedThread = Thread.currentThread();
     // Checked again, because the thread that added a task may not have seen parkedThread.
     if (!hasTasks()) {
+      if (detector != null) {
+        detector.setSleeping(true); // The next poll ends that.
+      }
       long timerDelayNanos = delayNanos(ticker().nanoTime());
       LockSupport.parkNanos(Math.min(Math.min(pollIntervalNanos, remainingNanos), timerDelayNanos));
     }

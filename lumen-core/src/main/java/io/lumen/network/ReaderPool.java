@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,6 @@ public final class ReaderPool {
   private final int threadCount;
   private final int maxPhaseBytes;
   private final List<Reader> readers = new ArrayList<>();
-  private final LongAdder workerNanos = new LongAdder();
   private volatile boolean isStopped;
 
   // The monitor of this object guards the further fields.
@@ -61,11 +59,6 @@ public final class ReaderPool {
   /** Returns the number of workers, plus one for the event loop. */
   int getThreadCount() {
     return threadCount;
-  }
-
-  /** Returns the time that all workers together have spent on groups. */
-  public long getWorkerNanos() {
-    return workerNanos.sum();
   }
 
   /** Runs the flushes, and returns when the frames of all inputs are processed. */
@@ -180,9 +173,7 @@ public final class ReaderPool {
 
     private void runWorker() {
       while (!isStopped) {
-        long startNanos = System.nanoTime();
         processGroups();
-        workerNanos.add(System.nanoTime() - startNanos);
         LockSupport.park(this);
       }
     }

@@ -1,5 +1,6 @@
 package io.lumen.node;
 
+import io.lumen.network.SaturationDetector;
 import io.lumen.access.AccessControl;
 import io.lumen.access.CredentialsMonitor;
 import io.lumen.access.Port;
@@ -42,7 +43,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,7 +89,7 @@ public final class NodeProcess implements AutoCloseable {
     FailStop.installPolicy();
     int workerCount = ResourcePlan.countWorkers(Runtime.getRuntime().availableProcessors());
     return start(
-        config, listener, dataDirectory, workerCount, SaturationDetector::forCallingThread, false);
+        config, listener, dataDirectory, workerCount, new SaturationDetector(System::nanoTime), false);
   }
 
   /**
@@ -97,9 +97,9 @@ public final class NodeProcess implements AutoCloseable {
    * cluster and closes at once.
    */
   public static NodeProcess startScratch(
-      NodeConfig config, ListenerConfig listener, Path dataDirectory) throws IOException {
+      NodeConfig config, ListenerConfig listener, Path dataDirectory, int workerCount) throws IOException {
     FailStop.installPolicy();
-    return start(config, listener, dataDirectory, 0, _ -> () -> false, true);
+    return start(config, listener, dataDirectory, workerCount, new SaturationDetector(System::nanoTime), true);
   }
 
   /** In each turn, the event loop asks the detector whether to use its workers. */
@@ -108,14 +108,14 @@ public final class NodeProcess implements AutoCloseable {
       ListenerConfig listener,
       Path dataDirectory,
       int workerCount,
-      Function<ReaderPool, BooleanSupplier> detectorFactory,
+      SaturationDetector detector,
       boolean isScratch)
       throws IOException {
     ResourcePlan plan = planResources(config);
     var readers = new ReaderPool(workerCount, plan.getPhaseBytes());
     EventLoop eventLoop =
         NettyNetwork.startNodeEventLoop(
-            "lumen-event-loop", readers, detectorFactory.apply(readers));
+            "lumen-event-loop", readers, detector);
     var process = new NodeProcess(eventLoop, new WorkerThreads(workerCount), isScratch);
     try {
       process.open(config, plan, listener, dataDirectory);

@@ -1,5 +1,6 @@
 package io.lumen.node;
 
+import io.lumen.network.SaturationDetector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -100,7 +101,8 @@ class ThreadedNodeTest {
       var listener = new ListenerConfig(address.host(), address.port(), null, false, null);
       nodes.add(
           NodeProcess.start(
-              config, listener, directory.resolve(name), 3, _ -> this::startTurn, false));
+              config, listener, directory.resolve(name), 3, new SaturationDetector(System::nanoTime) {
+@Override public boolean isSaturated() { return startTurn(); }}, false));
     }
   }
 

@@ -1,0 +1,52 @@
+package io.lumen.network;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides whether an event loop needs its workers, with which a write costs more CPU. It is a leaky
+ * bucket that fills while the loop is busy, and drains while it sleeps. It counts elapsed time,
+ * because a virtual CPU that its host preempts is saturated at a low CPU load. Only the loop's
+ * thread uses it. See journal/decisions/node-threads.md.
+ */
+public class SaturationDetector {
+  /** The bucket fills while the loop is busy for over 3/4 of the time. */
+  private static final int DRAIN_FACTOR = 3;
+
+  /** Requests have waited for about this long when the workers start. */
+  static final long THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** The part above the threshold spans the gaps in the input of senders that wait for a commit. */
+  private static final long CAPACITY_NANOS = 4 * THRESHOLD_NANOS;
+
+  private final LongSupplier clockNanos;
+  private long levelNanos;
+  private long updateNanos;
+  private boolean isSleeping = true;
+
+  public SaturationDetector(LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
+    updateNanos = clockNanos.getAsLong();
+  }
+
+  /** Records that the loop starts or stops waiting for events. */
+  final void setSleeping(boolean sleeps) {
+    if (sleeps != isSleeping) {
+      updateLevel();
+      isSleeping = sleeps;
+    }
+  }
+
+  /** Returns whether the loop should use its workers in this turn. */
+  public boolean isSaturated() {
+    updateLevel();
+    return levelNanos > THRESHOLD_NANOS;
+  }
+
+  private void updateLevel() {
+    long elapsedNanos = clockNanos.getAsLong() - updateNanos;
+    updateNanos += elapsedNanos;
+    levelNanos += isSleeping ? -DRAIN_FACTOR * elapsedNanos : elapsedNanos;
+    levelNanos = Math.max(0, Math.min(levelNanos, CAPACITY_NANOS));
+  }
+}
