@@ -71,7 +71,6 @@ final class ParallelInputHandler extends ForwardingIoHandler {
     ParallelStage stage = inputs.get(0).getStage();
     try {
       inputs.forEach(SocketInput::startPhase);
-      stage.startPhase(readers.getThreadCount());
       readers.readInputs(stage, inputs, flushes);
       stage.finishPhase();
       flushes.setEnabled(true);

@@ -9,8 +9,11 @@ package io.lumen.network;
  * tickets.
  */
 public interface ParallelStage {
-  /** Runs on the event loop. The thread indexes of this phase are below {@code threadCount}. */
-  void startPhase(int threadCount);
+  /**
+   * Runs on the event loop, and returns how many bytes of frames the stage can take. The thread
+   * indexes of this phase are below {@code threadCount}.
+   */
+  int startPhase(int threadCount);
 
   /** Runs on the event loop while the workers read. No group is processed before it returns. */
   void releaseGroups();

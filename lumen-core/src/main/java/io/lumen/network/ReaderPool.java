@@ -61,17 +61,20 @@ public final class ReaderPool {
     return threadCount;
   }
 
-  /** Runs the flushes, and returns when the frames of all inputs are processed. */
+  /** Starts a phase, runs the flushes, and returns when the frames of all inputs are processed. */
   void readInputs(ParallelStage stage, List<SocketInput> inputs, DeferredFlushes flushes) {
     if (readers.isEmpty()) {
       startWorkers(stage);
     }
+    // The frames that the previous phase has read in part take some of the stage's capacity.
+    int stageBytes = stage.startPhase(threadCount) / 8 * 7;
+    int phaseBytes = Math.min(Math.max(stageBytes, GROUP_BYTES), maxPhaseBytes);
     long expectedBytes = inputs.stream().mapToLong(SocketInput::getPreviousPhaseBytes).sum();
     int workerCount = (int) Math.min(inputs.size(), expectedBytes / MIN_BYTES_PER_THREAD);
     synchronized (this) {
       queue.addAll(inputs);
-      maxReadBytes = Math.max(MIN_READ_BYTES, maxPhaseBytes / inputs.size());
-      remainingBytes = maxPhaseBytes;
+      maxReadBytes = Math.max(MIN_READ_BYTES, phaseBytes / inputs.size());
+      remainingBytes = phaseBytes;
       deadlineNanos = System.nanoTime() + MAX_PHASE_NANOS;
     }
     wakeReaders(workerCount);
@@ -122,6 +125,10 @@ public final class ReaderPool {
       idleReaders.push(reader);
     } else {
       busyCount++;
+      double fittingBytes = (double) (deadlineNanos - System.nanoTime()) / reader.nanosPerByte;
+      reader.groupBytes =
+          Math.max(MIN_GROUP_BYTES, Math.min((int) fittingBytes, Math.min(remainingBytes, GROUP_BYTES)));
+      remainingBytes -= reader.groupBytes;
     }
     return input;
   }
@@ -135,8 +142,8 @@ public final class ReaderPool {
   }
 
   /** Inputs with priority are read first, until they have taken half of the phase's limit. */
-  private synchronized void returnInputs(List<SocketInput> inputs, int readBytes) {
-    remainingBytes -= readBytes;
+  private synchronized void returnInputs(List<SocketInput> inputs, int unusedBytes) {
+    remainingBytes += unusedBytes;
     for (SocketInput input : inputs) {
       if (input.hasPriority() && input.getPhaseBytes() < maxPhaseBytes / 2) {
         queue.addFirst(input);
@@ -146,7 +153,7 @@ public final class ReaderPool {
     }
   }
 
-  /** Returns whether the phase has no more work. */
+  /** Returns whether no thread has a group now. */
   private synchronized boolean endGroup() {
     return --busyCount == 0;
   }
@@ -163,7 +170,10 @@ public final class ReaderPool {
             .order(ByteOrder.LITTLE_ENDIAN);
 
     /** A moving average over this thread's groups. */
-    private double nanosPerByte = 1;
+    double nanosPerByte = 1;
+
+    /** The input that the current group has reserved. */
+    int groupBytes;
 
     Reader(ParallelStage stage, int index, ThreadFactory factory) {
       this.stage = stage;
@@ -182,11 +192,9 @@ public final class ReaderPool {
     void processGroups() {
       for (SocketInput input; (input = startGroup(this)) != null; ) {
         long startNanos = System.nanoTime();
-        long fittingBytes = (long) ((double) (deadlineNanos - startNanos) / nanosPerByte);
-        int groupBytes = (int) Math.max(MIN_GROUP_BYTES, Math.min(fittingBytes, GROUP_BYTES));
-        int readBytes = readGroup(input, groupBytes);
+        int readBytes = readGroup(input);
         stage.takeTicket(index);
-        returnInputs(backloggedInputs, readBytes);
+        returnInputs(backloggedInputs, groupBytes - readBytes);
         backloggedInputs.clear();
         wakeReaders(1);
         stage.processGroup(index);
@@ -201,7 +209,7 @@ public final class ReaderPool {
     }
 
     /** Reads inputs until the group is full or the queue empty, and returns the bytes read. */
-    private int readGroup(SocketInput firstInput, int groupBytes) {
+    private int readGroup(SocketInput firstInput) {
       frames.clear();
       int readBytes = 0;
       for (SocketInput input = firstInput; input != null; ) {

@@ -10,11 +10,11 @@ import java.util.function.LongSupplier;
  * thread uses it. See journal/decisions/node-threads.md.
  */
 public class SaturationDetector {
-  /** The bucket fills while the loop is busy for over 3/4 of the time. */
-  private static final int DRAIN_FACTOR = 3;
+  /** The bucket fills while the loop is busy for over 5/6 of the time. */
+  private static final int DRAIN_FACTOR = 5;
 
   /** Requests have waited for about this long when the workers start. */
-  static final long THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
 
   /** The part above the threshold spans the gaps in the input of senders that wait for a commit. */
   private static final long CAPACITY_NANOS = 4 * THRESHOLD_NANOS;

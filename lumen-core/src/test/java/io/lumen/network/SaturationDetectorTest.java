@@ -22,13 +22,13 @@ class SaturationDetectorTest {
 
   @Test
   void ignoresAModerateLoadAndShortBursts() {
-    assertThat(runTurns(1000, 300, 700)).isFalse();
+    assertThat(runTurns(1000, 200, 800)).isFalse();
     assertThat(runTurns(1000, 3000, 3000)).isFalse();
   }
 
   @Test
   void reportsAHighLoadUntilItEnds() {
-    assertThat(runTurns(100, 150, 850)).isTrue();
+    assertThat(runTurns(100, 100, 900)).isTrue();
     assertThat(runTurns(1, 2000, 0)).isTrue();
     assertThat(runTurns(20, 500, 500)).isFalse();
   }

@@ -50,15 +50,16 @@ public final class ParallelReplica implements ParallelStage {
   }
 
   @Override
-  public void startPhase(int threadCount) {
+  public int startPhase(int threadCount) {
     boolean hasSeals = !context.seals.isEmpty();
-    access.startPhase(
+    int writeBytes = access.startPhase(
         threadCount,
         hasSeals ? 0 : writer.prepareParallelWrites(),
         hasSeals ? 0 : reader.getFreeReplyBytes());
     while (workers.size() < threadCount) {
       workers.add(new Worker(access.getGroup(workers.size()), reader.createLookup()));
     }
+    return writeBytes;
   }
 
   /**

@@ -72,8 +72,10 @@ public final class ParallelAccess {
   /**
    * Starts a phase that takes writes of up to {@code maxWriteBytes}, if the store could admit them
    * as new keys, and lookups of about {@code maxLookupBytes}. {@code threadCount} never changes.
+   *
+   * @return the bytes of writes that it takes
    */
-  public void startPhase(int threadCount, long maxWriteBytes, long maxLookupBytes) {
+  public int startPhase(int threadCount, long maxWriteBytes, long maxLookupBytes) {
     int shardCount = Integer.highestOneBit(2 * SHARDS_PER_THREAD * threadCount - 1);
     while (groups.size() < threadCount) {
       groups.add(new RecordGroup(this, shardCount, table, allocator, log));
@@ -91,6 +93,7 @@ public final class ParallelAccess {
     receiveTime = Records.encodeReceiveTime(eventLoop.getUnixMillis());
     firstTicket = new ShardTicket(null);
     lastTicket = firstTicket;
+    return admittedBytes;
   }
 
   /** Cleans the log for the previous phase, with the first ticket. Threads may add records. */

@@ -120,11 +120,12 @@ class ParallelInputHandlerTest {
     private volatile boolean isInPhase;
 
     @Override
-    public void startPhase(int threadCount) {
+    public int startPhase(int threadCount) {
       isInPhase = true;
       while (groups.size() < threadCount) {
         groups.add(new ArrayList<>());
       }
+      return ThreadLocalRandom.current().nextInt(2 * MAX_PHASE_BYTES);
     }
 
     @Override
