@@ -87,7 +87,8 @@ public final class NettyNetwork implements Network {
     IoHandlerFactory epoll = HalfCloseEpollHandler.createFactory(NODE_SOCKETS_PER_TURN);
     return PollingEventLoop.create(
         new DefaultThreadFactory(threadName, true),
-        executor -> new ParallelInputHandler(epoll.newHandler(executor), readers, detector), detector);
+        executor -> new ParallelInputHandler(epoll.newHandler(executor), readers, detector),
+        detector);
   }
 
   /** Closes the loop's channels, and waits for its thread to end. */

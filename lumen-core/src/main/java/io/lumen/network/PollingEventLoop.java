@@ -32,13 +32,20 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
   private long periodEventCount;
   private boolean isInputFrequent;
 
-  private PollingEventLoop(IoEventLoopGroup group, Executor executor, IoHandlerFactory ioFactory, @Nullable SaturationDetector detector) {
+  private PollingEventLoop(
+      IoEventLoopGroup group,
+      Executor executor,
+      IoHandlerFactory ioFactory,
+      @Nullable SaturationDetector detector) {
     super(group, executor, ioFactory);
     this.detector = detector;
   }
 
   /** Returns the only loop of a new group. It reports its sleep between polls to the detector. */
-  static EventLoop create(ThreadFactory threadFactory, IoHandlerFactory ioFactory, @Nullable SaturationDetector detector) {
+  static EventLoop create(
+      ThreadFactory threadFactory,
+      IoHandlerFactory ioFactory,
+      @Nullable SaturationDetector detector) {
     return new MultiThreadIoEventLoopGroup(1, threadFactory, ioFactory) {
       @Override
       protected IoEventLoop newChild(

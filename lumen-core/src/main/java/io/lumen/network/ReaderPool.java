@@ -127,7 +127,8 @@ public final class ReaderPool {
       busyCount++;
       double fittingBytes = (double) (deadlineNanos - System.nanoTime()) / reader.nanosPerByte;
       reader.groupBytes =
-          Math.max(MIN_GROUP_BYTES, Math.min((int) fittingBytes, Math.min(remainingBytes, GROUP_BYTES)));
+          Math.max(
+              MIN_GROUP_BYTES, Math.min((int) fittingBytes, Math.min(remainingBytes, GROUP_BYTES)));
       remainingBytes -= reader.groupBytes;
     }
     return input;

@@ -1,6 +1,5 @@
 package io.lumen.node;
 
-import io.lumen.network.SaturationDetector;
 import io.lumen.access.AccessControl;
 import io.lumen.access.CredentialsMonitor;
 import io.lumen.access.Port;
@@ -14,6 +13,7 @@ import io.lumen.network.ClientBufferLimiter;
 import io.lumen.network.NettyNetwork;
 import io.lumen.network.NettyScheduler;
 import io.lumen.network.ReaderPool;
+import io.lumen.network.SaturationDetector;
 import io.lumen.network.Scheduler;
 import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.Versions;
@@ -89,7 +89,12 @@ public final class NodeProcess implements AutoCloseable {
     FailStop.installPolicy();
     int workerCount = ResourcePlan.countWorkers(Runtime.getRuntime().availableProcessors());
     return start(
-        config, listener, dataDirectory, workerCount, new SaturationDetector(System::nanoTime), false);
+        config,
+        listener,
+        dataDirectory,
+        workerCount,
+        new SaturationDetector(System::nanoTime),
+        false);
   }
 
   /**
@@ -97,9 +102,16 @@ public final class NodeProcess implements AutoCloseable {
    * cluster and closes at once.
    */
   public static NodeProcess startScratch(
-      NodeConfig config, ListenerConfig listener, Path dataDirectory, int workerCount) throws IOException {
+      NodeConfig config, ListenerConfig listener, Path dataDirectory, int workerCount)
+      throws IOException {
     FailStop.installPolicy();
-    return start(config, listener, dataDirectory, workerCount, new SaturationDetector(System::nanoTime), true);
+    return start(
+        config,
+        listener,
+        dataDirectory,
+        workerCount,
+        new SaturationDetector(System::nanoTime),
+        true);
   }
 
   /** In each turn, the event loop asks the detector whether to use its workers. */
@@ -113,9 +125,7 @@ public final class NodeProcess implements AutoCloseable {
       throws IOException {
     ResourcePlan plan = planResources(config);
     var readers = new ReaderPool(workerCount, plan.getPhaseBytes());
-    EventLoop eventLoop =
-        NettyNetwork.startNodeEventLoop(
-            "lumen-event-loop", readers, detector);
+    EventLoop eventLoop = NettyNetwork.startNodeEventLoop("lumen-event-loop", readers, detector);
     var process = new NodeProcess(eventLoop, new WorkerThreads(workerCount), isScratch);
     try {
       process.open(config, plan, listener, dataDirectory);

@@ -52,10 +52,11 @@ public final class ParallelReplica implements ParallelStage {
   @Override
   public int startPhase(int threadCount) {
     boolean hasSeals = !context.seals.isEmpty();
-    int writeBytes = access.startPhase(
-        threadCount,
-        hasSeals ? 0 : writer.prepareParallelWrites(),
-        hasSeals ? 0 : reader.getFreeReplyBytes());
+    int writeBytes =
+        access.startPhase(
+            threadCount,
+            hasSeals ? 0 : writer.prepareParallelWrites(),
+            hasSeals ? 0 : reader.getFreeReplyBytes());
     while (workers.size() < threadCount) {
       workers.add(new Worker(access.getGroup(workers.size()), reader.createLookup()));
     }

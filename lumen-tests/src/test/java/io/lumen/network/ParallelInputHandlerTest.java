@@ -73,8 +73,14 @@ class ParallelInputHandlerTest {
 
   private final EventLoop serverLoop =
       NettyNetwork.startNodeEventLoop(
-          "server", new ReaderPool(3, MAX_PHASE_BYTES), new SaturationDetector(System::nanoTime) {
-@Override public boolean isSaturated() { return isSaturated.getAsBoolean(); }});
+          "server",
+          new ReaderPool(3, MAX_PHASE_BYTES),
+          new SaturationDetector(System::nanoTime) {
+            @Override
+            public boolean isSaturated() {
+              return isSaturated.getAsBoolean();
+            }
+          });
   private final EventLoop handshakeLoop = NettyNetwork.startEventLoop("handshake");
   private final EventLoop clientLoop = NettyNetwork.startEventLoop("client");
   private final Address address = new Address("127.0.0.1", FreePorts.reserve(1));

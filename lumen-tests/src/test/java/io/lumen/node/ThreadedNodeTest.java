@@ -1,6 +1,5 @@
 package io.lumen.node;
 
-import io.lumen.network.SaturationDetector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -13,6 +12,7 @@ import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.cluster.FreePorts;
 import io.lumen.network.Address;
+import io.lumen.network.SaturationDetector;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Hello;
@@ -101,8 +101,17 @@ class ThreadedNodeTest {
       var listener = new ListenerConfig(address.host(), address.port(), null, false, null);
       nodes.add(
           NodeProcess.start(
-              config, listener, directory.resolve(name), 3, new SaturationDetector(System::nanoTime) {
-@Override public boolean isSaturated() { return startTurn(); }}, false));
+              config,
+              listener,
+              directory.resolve(name),
+              3,
+              new SaturationDetector(System::nanoTime) {
+                @Override
+                public boolean isSaturated() {
+                  return startTurn();
+                }
+              },
+              false));
     }
   }
 
