@@ -354,6 +354,7 @@ final class RecordTable {
       }
       subTable.setEntry(slot, Entries.create(address, commit));
     }
+    subTable.recordCommit(slot, commit);
     getBuffer(address).put(getOffset(address), source, sourceOffset, size);
     if (receiveTime != KEEP_RECEIVE_TIME) {
       Records.stampArrival(getBuffer(address), getOffset(address), receiveTime);

@@ -65,8 +65,8 @@ final class SubTable {
   private final byte[] bucketKeyCounts;
 
   /**
-   * Includes each cache line with an entry of a commit below {@link #markedEndCommit}. No write can
-   * change that, because it stores the open commit. One scan so serves two passes of the cleaner.
+   * Includes each cache line with an entry of a commit below {@link #markedEndCommit}, so that one
+   * scan serves two passes of the cleaner. That commit is at most the open one.
    */
   private final BitSet oldLines;
 
@@ -285,6 +285,13 @@ final class SubTable {
       oldLines.set(slot / SLOTS_PER_LINE);
     }
     markedEndCommit = filter.getEndCommit();
+  }
+
+  /** Reports a stored entry. Those of the open commit need no report. */
+  void recordCommit(int slot, long commit) {
+    if (commit < markedEndCommit) {
+      oldLines.set(slot / SLOTS_PER_LINE);
+    }
   }
 
   private void prefetchOldLines() {

@@ -2,10 +2,14 @@ package io.lumen.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.RecordBatch;
 import io.lumen.storage.Entries.AgeFilter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,5 +50,24 @@ class AgeFilterTest {
                   .toArray());
     }
     allocator.close();
+  }
+
+  @Test
+  void sweepFindsARecordThatWasStoredWithAnOldCommitAfterTheLastScan() {
+    var table = new RecordTable(new SlabAllocator(Memory.HEAP, StorageConfig.TINY.pageBytes()));
+    RecordBatch batch =
+        TestRecords.createBatch(
+            List.of(
+                TestRecords.createVersion("{tag}young", 1, 1, 0),
+                TestRecords.createVersion("{tag}old", 1, 1, 0)));
+    table.store(batch, 0, 100, RecordTable.KEEP_RECEIVE_TIME);
+    SubTable subTable = table.getSubTable(Positions.getStart(batch.getPartition(0)));
+    var filter = AgeFilter.forCommitsBefore(100, 50, 70);
+    int[] slots = new int[2];
+    assertThat(subTable.collectAcceptedSlots(0, filter, slots)).isZero();
+
+    table.store(batch, 1, 49, RecordTable.KEEP_RECEIVE_TIME);
+
+    assertThat(subTable.collectAcceptedSlots(0, filter, slots)).isOne();
   }
 }
