@@ -32,7 +32,6 @@ import picocli.CommandLine.Option;
  */
 @Command(name = "kafka-benchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class KafkaBenchmark implements Callable<Integer> {
-  private static final int SAMPLES_PER_SECOND = 100;
   private static final int DRAIN_SAMPLE_COUNT = 500;
   private static final long MIN_PARK_NANOS = MICROSECONDS.toNanos(200);
 
@@ -63,6 +62,11 @@ public final class KafkaBenchmark implements Callable<Integer> {
   @Option(names = "--rate", description = "Records per second.")
   int rate = 200_000;
 
+  @Option(
+      names = "--sample-rate",
+      description = "Latency samples per second. Their reads count toward Lumen's CPU.")
+  int sampleRate = 100;
+
   @Option(names = "--warmup", description = "Seconds before each measurement.")
   int warmupSeconds = 8;
 
@@ -82,7 +86,10 @@ public final class KafkaBenchmark implements Callable<Integer> {
   Map<String, String> extraSettings = new HashMap<>();
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new KafkaBenchmark()).execute(arguments));
+    System.exit(
+        new CommandLine(new KafkaBenchmark())
+            .setOverwrittenOptionsAllowed(true)
+            .execute(arguments));
   }
 
   @Override
@@ -134,7 +141,7 @@ public final class KafkaBenchmark implements Callable<Integer> {
   private record CpuSample(double clockSeconds, double workerSeconds, double lumenSeconds) {
     String describeUsageSince(CpuSample start) {
       double seconds = clockSeconds - start.clockSeconds;
-      return "lumen_cores=%.2f worker_cores=%.2f"
+      return "lumen_cores=%.3f worker_cores=%.2f"
           .formatted(
               (lumenSeconds - start.lumenSeconds) / seconds,
               (workerSeconds - start.workerSeconds) / seconds);
@@ -190,7 +197,7 @@ public final class KafkaBenchmark implements Callable<Integer> {
    */
   private VisibilityProbe produceAtRate(Run run, long startNanos, long firstIndex, long endIndex) {
     var probe = new VisibilityProbe(run.client(), run.producer());
-    int sampleInterval = Math.max(1, rate / SAMPLES_PER_SECOND);
+    int sampleInterval = Math.max(1, rate / sampleRate);
     for (long index = firstIndex; index < endIndex; index++) {
       long scheduledNanos = startNanos + SECONDS.toNanos(index) / rate;
       while (scheduledNanos - System.nanoTime() > 0) {
