@@ -13,6 +13,10 @@ public final class Secret {
   private static final int MIN_LENGTH = 32;
   private static final String MAC_ALGORITHM = "HmacSHA256";
 
+  /** Every HTTP request needs a digest, and finding the provider costs far more than hashing. */
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Secret::createSha256);
+
   private final byte[] bytes;
 
   /**
@@ -36,8 +40,12 @@ public final class Secret {
 
   /** As {@link #computeDigest()}, for text that a client has presented. */
   public static ByteBuffer computeDigest(byte[] candidate) {
+    return ByteBuffer.wrap(SHA_256.get().digest(candidate));
+  }
+
+  private static MessageDigest createSha256() {
     try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(candidate));
+      return MessageDigest.getInstance("SHA-256");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Every JDK provides SHA-256", e);
     }

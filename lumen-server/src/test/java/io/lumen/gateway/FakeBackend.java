@@ -65,6 +65,8 @@ public final class FakeBackend implements Backend {
   /** The value bytes that all reads have returned. */
   public long readValueByteCount;
 
+  public int awaitedRecordCount;
+
   /** If set, every request fails with this exception. */
   public @Nullable RuntimeException injectedFailure;
 
@@ -87,6 +89,12 @@ public final class FakeBackend implements Backend {
     if (Records.needsTrailer(generation, writerTime) && !hasGenerationLevel) {
       throw new LifeCycleException("generation needs feature level 4");
     }
+  }
+
+  @Override
+  public CompletableFuture<Outcome[]> writeAwaited(RecordList records, Outcome[] outcomes) {
+    awaitedRecordCount += records.size();
+    return write(records, outcomes);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Random;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class PipelineOrderTest {
   private enum WriteOrder {
@@ -36,6 +37,22 @@ class PipelineOrderTest {
   @Property(tries = 300, seed = "1")
   void writesWithAReadBetweenThemEqualSequentialExecution(@ForAll long seed) {
     compareWithSequentialExecution(new Random(seed), WriteOrder.PRESERVED_WITH_READS);
+  }
+
+  @Test
+  void marksOnlyWritesOfSequentialConnectionAsAwaited() {
+    var fixture = new RespFixture();
+    Client stream = fixture.connect();
+    Client sequential = fixture.connect();
+    stream.send(RespFixture.encode("METER.PUT", "first", "1", "v"));
+    fixture.backend.awaitedRecordCount = 0;
+
+    stream.send(RespFixture.encode("METER.PUT", "second", "1", "v"));
+    assertThat(fixture.backend.awaitedRecordCount).isZero();
+
+    assertThat(sequential.call("METER.PUT", "third", "1", "v")).isEqualTo("+SAVED\r\n");
+    assertThat(sequential.call("METER.PUT", "third", "2", "v")).isEqualTo("+SAVED\r\n");
+    assertThat(fixture.backend.awaitedRecordCount).isEqualTo(2);
   }
 
   private static void compareWithSequentialExecution(Random random, WriteOrder writeOrder) {
