@@ -53,7 +53,21 @@ All are from a busy AMD EPYC VM, with TLS, 2 M meters of 200 bytes, and logs in 
 | Write p99 of 30 s, with the first round, which lists every key | 12.9 and 13.5 ms | 36 and 47 ms | |
 | Cores without writes | 0.04 | 0.04 to 0.07 | Met; a low write rate was not run |
 
-`feed-step-queue.patch` answers one listing in each turn of the event loop. That gave 15.7 ms and 1.55 cores, which is within the noise, so it is not in the product.
+`feed-step-queue.patch` answers one listing in each turn of the event loop. That gave 15.7 ms and 1.55 cores, which is within the noise, so it was not in the product.
+
+**Short steps.** The 16 ranges of a consumer arrived together, and took one turn of the event loop. `ListingQueue` now runs one step of about 512 changes in each turn.
+The index scan was 23% of a node's samples, so it first tests whole cache lines: 50 to 78 instead of 111 to 156 ms for 16.8 M slots in a microbenchmark, where loading them takes 32 ms.
+With 10 M meters and 300,000 writes/s on 7 or 8 CPUs, and logs in memory; each figure is one run:
+
+| | No feed | Before | Steps and lines |
+|---|---|---|---|
+| Write p99 with a round each second | 12.2 to 12.4 ms | 23.4 ms | 12.7 and 13.8 ms |
+| Cores of the nodes | 1.10 | 1.82 | 1.60 and 1.68 |
+| The first round, which lists every key | | 8.2 s; p99 41.5 ms | 16.7 and 14.9 s; p99 28.6 and 28.8 ms |
+
+So the price is the speed of the first round, which steps that end between partitions did not restore. On an idle 32-core VM, with logs on its disk, that round took 7.8 s at a p99 of 49 ms before,
+and 14 s at 14.8, 15.4 and 24.7 ms after. The load of those runs ended too early for the later steps.
+Half of the remaining cost is the index scan, which only a list of changed keys, kept by the write path, would avoid.
 
 **Mirror.** `measure_mirror`, with both clusters, 500,000 writes/s and the mirror on 10 CPUs. One run each, of 30 to 35 s. `packet-delay.c` adds the round trip to the source, because the kernel has no netem.
 

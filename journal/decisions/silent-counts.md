@@ -41,10 +41,17 @@ Each build ran once, with two or three counts in each row. The nodes' CPU includ
 | The nodes' CPU for 50 simultaneous viewers, and for one; 1% | 9.6 to 10.3; 5.3 to 6.5 s | 2.6 to 3.1; 2.2 to 2.9 s |
 | An event, after the silence has reached its duration | 2.3 s | 2.6 s |
 
+The search now runs on the node's workers; see [whole-table-speed.md](whole-table-speed.md).
+
+## The status page and the metrics
+
+A count reads every record of the cluster, so `/metrics` does not have it: 300 scraped nodes would count all the time, and a range without a quorum would fail or delay every scrape.
+`/metrics/silent` is a separate target, and the page asks only while it is visible. Both send a maximum age of 30 s, which is part of the query. The node that runs the pass then reuses its count, or its failure,
+so any number of pages and scrapes cause one pass in that time. A node that nobody asks does nothing. `SilentCountIT` tests both, the page in Chromium; 300 nodes were not run.
+
 ## Not built
 
 - **Skipping records by the commit number in their slot.** A backdated time or a tombstone needs a bit in each entry, which the fast path would maintain. A cleaned or replayed record must be read anyway.
-- **Worker threads.** They shorten a count, but save no CPU.
 - **Asking only two homes.** It would save a third of the CPU, but the first two replies then no longer hide a slow home.
 
 **Open.** While one home lacks silent keys, as after a bulk load that has dropped its copies, their partitions are listed. Two counts directly after such a load took 8 and 10 s.
