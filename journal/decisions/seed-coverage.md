@@ -12,7 +12,7 @@ Counts are totals of `scripts/simulate`. A mutation runs with `--mutation`.
 | Addition | Seeds | Count | Mutation, and the seeds that detect it |
 |---|---|---|---|
 | RESP and HTTP on the node's event loop (`PortTraffic`) | 1/2 | 71,846 commands and 11,197 requests in 500 seeds | `RESP_READ_MISSES_EARLIER_WRITE` and `RESP_WRITE_PASSES_READ`: 3 of 8 each |
-| The Java client's workers (`JavaClientProcess`) | 1/3 | 452 workers in 500 seeds | |
+| The Java client's workers (`JavaClientProcess`) | 1/3 | 452 workers in 500 seeds | `KEY_MOVES_WITH_OPEN_WRITES`: 1 of 50 |
 | Parallel phases (`ParallelInput`) | 1/3 | 57,073 writes and 17,910 reads in 90 seeds | `PARALLEL_WRITE_IS_NOT_LOGGED`: 1 of 6 |
 | `FastPath`, with direct receive buffers and values of one size | The same | | `FAST_PATH_SKIPS_CUTOFF`: 12 of 180 |
 | Replay in shards | The same | 92,517 records in 500 seeds | `REPLAY_OMITS_SHARD_TOTALS`: 3 of 30 |
@@ -34,10 +34,12 @@ Counts are totals of `scripts/simulate`. A mutation runs with `--mutation`.
 
 - Upgrade seeds alone made no suspect records in 200 seeds, so some now recover first.
 - The client kept its detector of sequential writes in a static thread-local variable. A seed then depended on the earlier ones of its thread, which `SeedReplayTest` caught.
+- The replay took its tables in the order of their identity hashes, so a restarted node's memory varied by a few hundred bytes between runs of a seed.
 
 ## Not covered
 
 - **The mirror.** It blocks real threads on two `LumenClient`s and reads the real clock, and a `SimulatedCluster` owns its `Simulation`. The seeds check the feed that it reads, and imports like its writes.
+- The epoch fence of a phase: with `ParallelReplica.Worker.passesFence` always true, 90 seeds passed.
 - Races between the threads of a phase: groups run one after another, in the order of their tickets.
 - RESP and HTTP requests with several keys, their scans, and exhausted quotas. The Java client's batch splitter and the failure of a worker have only `SimulatedWorkersTest`.
 - Wrong clocks on clients, or beside silent listings.

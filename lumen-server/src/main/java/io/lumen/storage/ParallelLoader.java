@@ -5,6 +5,7 @@ import io.lumen.network.WorkerThreads.Job;
 import io.lumen.protocol.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -122,8 +123,10 @@ final class ParallelLoader implements RecordLoader {
     openGroup = sealedGroup;
     openGroup.runs.clear();
     sealedGroup = group;
+    // The order of the tables decides the memory in use, which a seed must repeat.
     Map<RecordTable, List<Run>> runsByTable =
-        group.runs.stream().collect(Collectors.groupingBy(Run::table));
+        group.runs.stream()
+            .collect(Collectors.groupingBy(Run::table, LinkedHashMap::new, Collectors.toList()));
     IntConsumer task =
         shard ->
             runsByTable.forEach(
