@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  * @param isHeld false if the home lacks those partitions; {@code end} is then a partition's start
  * @param isRefreshed whether the home has merged the others' open answers since its start
  * @param records a key has two if both its open entry and its live record may be its answer
- * @param laterVersions the version entries of the live records whose time is after the cut-off's
+ * @param laterVersions see {@link LaterVersions}
  * @param conflicts the records of the conflict space
  */
 record Page(

@@ -105,7 +105,10 @@ final class PageMerger {
     }
     if (hasSingleVoterAnswer()) {
       for (Page page : pages) {
-        visitRecords(page.laterVersions(), this::markLaterValue);
+        ByteBuffer entries = page.laterVersions();
+        for (int offset = 0; offset < entries.limit(); offset += LaterVersions.ENTRY_BYTES) {
+          markLaterValue(entries, offset);
+        }
         visitRecords(page.conflicts(), this::markConflict);
       }
     }
@@ -182,12 +185,13 @@ final class PageMerger {
     return Integer.bitCount(pageMask & voterMask) >= ReplicaSet.QUORUM_SIZE;
   }
 
-  private void markLaterValue(int slot, long keyHash, ByteBuffer versions, int offset) {
-    for (Candidate it = slots[slot]; it != null; it = it.next) {
-      it.hasLaterValue |=
-          it.compareVersion(versions, offset) == 0
-              && Records.getValueHash(it.buffer, it.offset)
-                  != Records.getValueHash(versions, offset);
+  private void markLaterValue(ByteBuffer entries, int offset) {
+    long keyHash = LaterVersions.getKeyHash(entries, offset);
+    int slotMask = slots.length - 1;
+    for (int slot = (int) keyHash & slotMask; slots[slot] != null; slot = (slot + 1) & slotMask) {
+      for (Candidate it = slots[slot]; it != null && it.keyHash == keyHash; it = it.next) {
+        it.hasLaterValue |= LaterVersions.hasOtherValue(entries, offset, it.buffer, it.offset);
+      }
     }
   }
 

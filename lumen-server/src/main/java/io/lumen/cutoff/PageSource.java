@@ -113,7 +113,7 @@ final class PageSource {
           if (Records.getReceiveTime(buffer, offset) <= request.time()) {
             Records.appendCopy(records, buffer, offset);
           } else {
-            Records.appendVersion(laterVersions, buffer, offset);
+            LaterVersions.appendEntry(laterVersions, buffer, offset);
           }
         });
     boolean isRefreshed =
