@@ -31,7 +31,7 @@ public final class CutoffReplica {
   private static final long MAX_LEAD_SECONDS = 120;
 
   /** A transfer waits for each page, so a node with few replica sets runs several for each. */
-  private static final int MAX_TRANSFER_PARTITIONS = 1400;
+  private static final int MAX_TRANSFER_PARTITIONS = 3000;
 
   private final NodeContext context;
   private final VotingState voting;

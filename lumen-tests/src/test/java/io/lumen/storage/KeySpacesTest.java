@@ -65,7 +65,7 @@ class KeySpacesTest {
     }
   }
 
-  /** The erasure makes the cleaner retire the log while the insertion is far from complete. */
+  /** The writes make the cleaner retire the log while the insertion is far from complete. */
   @Test
   void keepsAppendedRecordsThatCleaningOvertakes() {
     var harness = new StoreHarness(1);
