@@ -48,17 +48,54 @@ Other changes of the write path and of scans landed between these runs. The last
 | Live | 7.9 and 7.7 s | 3.7 and 3.7 s |
 | Cut-off | 4.8 and 5.3 s | 1.9 and 2.3 s |
 
-**Missed goals.**
+These runs missed three goals: p99 across T, the closing and the export of 5%.
 
-- The p99 across T is within twice its usual value at 222,000 writes/s on each node, but 4.5 times it at 667,000. The insertion into the open space takes 0.6 µs, mostly cache misses, and 55% of the event loop's samples.
-  An untried remedy is to append the displaced records to one list for each partition, and to index them later. The cleaner would then have to wait for those lists.
-- The closing takes 2.0 times as long as a live export, and 3 times as long as the cut-off's own. The second transfer for each owner gained less than the runs differ.
-- An export of 5% takes 0.4 of a full one, not 0.2. The homes' part is 0.6 to 0.8 s; that export takes 2.2 s at 3.3 M meters too, so the rest is the command's start. Matching a glob's end without backtracking cut the
-  homes' part from 1.7 s.
+## The latency across T
+
+The loop was 31% busy before T and 59% after it; the insertion took 0.46 µs for each write. That alone kept p99 at 12 to 37 ms. The damage came in the first 3 s: the write path was deoptimized,
+because no branch of the rule had ever been taken, while 16,384 small indexes grew. The limit is one sequential copy of the record and one into the log.
+
+The same load and CPUs as above, on a busier machine. Each row is one run, with up to 1.4% steal time unless stated. No request failed.
+
+| Build | Write p99 in ms: no cut-off | the 15 s after T | Ratio |
+|---|---|---|---|
+| 6d7011b8 | 12.6 | 124.5 | 9.9 |
+| 5df5fec2, with a profiler | 14.5 | 549 | 38 |
+| A prefill and the AOT training, with a profiler | 16.8 | 652 | 39 |
+| **The backlog and the AOT training** | 13.7 | 18.8 | 1.4 |
+| The same, with 4.4% steal time | 16.3 | 25.2 | 1.5 |
+
+- **The backlog** (`SpaceBacklog`) logs a displaced record at once, and queues it in chunks. A timer inserts 32 KiB each millisecond. A page waits until it is empty, and the cleaner inserts what it would overtake.
+  Late writes are still inserted at once, because only the table can tell whether to log them. So a crash before the insertion can leave a home with a later `SUPERSEDED` value of the same version.
+- **The AOT training** takes a cut-off under load, so the profiles have those branches: the JVM's log then showed no deoptimization of the rule at T. The backlog's gain without it was not measured.
+- **The prefill lost** (`lumen-experiments/patches/cutoff-prefill.patch`, on b384c8b7). It copied the live records in position order before T, so that the rule would only overwrite. That order saved
+  nothing (0.5 µs with the scan), and in 21 s most copies were the very version that was later displaced. Such duplicates take the general path: 0.7 µs.
+
+**With no open cut-off**, `AlternatingBenchmark` (2 M keys, 15 cycles, the log in memory) gave 285 and 287 ns for each overwrite. Two builds without the hook's checks and the highest time gave 291 and 286 ns.
+No cluster was compared that way, nor with and without the new profiles.
+
+## Goals still missed
+
+| Build | Closing, s | Live export, s | Ratio |
+|---|---|---|---|
+| 6d7011b8 | 15.6; 20.3 | 8.7; 11.9 | 1.8; 1.7 |
+| Pages list the later versions, which [exactness needs](../bugs/cutoffs/losing-value-entered-the-cutoff.md) | 20.5 | 10.3 | 2.0 |
+| And four transfers for each owner, and insertion from native memory | 21.0 | 9.5 | 2.2 |
+| And reused buffers, and hashes for those versions | 21.8; 23.0; 27.2 with 4.4% steal time | 11.0; 10.3; 9.1 to 10.8 | 2.0; 2.2; 2.7 |
+| And two transfers again | 23.2 | 10.3 | 2.3 |
+
+**The closing** misses its goal of 2, and is slower than before. None of these changes gained more than the runs differ. Each loop is two thirds busy: 31% of that reads and sends pages, 24% inserts the result,
+and 16% merges. Every key is read five times, sent four times and inserted three times. Untried: the homes compare a digest of their answers, and each builds the equal partitions locally.
+Without writers' times, most partitions differ in a few keys around T, so that needs a comparison by key.
+
+**An export of 5%** of a cut-off takes 1.6 to 2.1 s, against 5.1 to 7.3 s for all: about 0.33, not 0.2. It took 2.0 to 2.1 s against 4.5 to 4.8 s at 6d7011b8. The AOT training, the parser of one command and
+matching without a copy of the key were measured only together. `lumen cutoff list`, which only starts and connects, takes 0.8 to 0.9 s of the 1.0 s that the goal allows. Each home needed 0.5 s to
+visit its keys, and the new JVM spends 3.6 CPU-seconds compiling. A rare pattern is slower, because one thread searches for the two marked rows.
 
 ## Wrong guesses
 
 - The general path was expected to suffice for one write of each meter. Its objects cost more cache misses than the insertion.
+- The insertion's cost was blamed for the p99 across T, but the latency of each second showed a recompilation.
 - The admission check first skipped members that gossip showed as `DOWN`, and so missed a node that had just restarted with less memory. It now asks all, and skips one that refuses the connection or is silent for 2 s.
 
 ## Limits

@@ -65,23 +65,27 @@ class KeySpacesTest {
     }
   }
 
-  /** The writes make the cleaner retire the log while the insertion is far from complete. */
+  /** The insertion's timer is late, so only the cleaner inserts the records. */
   @Test
   void keepsAppendedRecordsThatCleaningOvertakes() {
     var harness = new StoreHarness(1);
     Map<String, Version> expected = new TreeMap<>();
+    harness.timerDelayNanos = 3600 * StoreHarness.SECOND_NANOS;
+    harness.store.getSpaces().appendRecords(1, ByteBuffer.allocate(0));
+    harness.timerDelayNanos = 0;
     for (int step = 0; step < 400; step++) {
       List<Version> versions = TestRecords.createReadings(20 * step, 20 * step + 20, 1, 200);
       harness.store.getSpaces().appendRecords(1, toBuffer(TestRecords.createBatch(versions)));
       versions.forEach(version -> expected.put(version.key(), version));
     }
+    harness.commit();
     for (int sequence = 1; sequence <= 100; sequence++) {
       harness.writeDurably(TestRecords.createReadings(0, KEY_COUNT, sequence, 400));
     }
 
     assertThat(harness.store.getLogStartPosition()).isPositive();
     harness.crashAndReopen();
-    assertThat(readSpace(harness, 1)).isEqualTo(expected);
+    assertThat(readSpace(harness, 1)).hasSameSizeAs(expected).isEqualTo(expected);
   }
 
   @Test

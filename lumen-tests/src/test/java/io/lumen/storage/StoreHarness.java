@@ -34,6 +34,9 @@ final class StoreHarness implements Scheduler, StorageListener {
   WorkerThreads workers = WorkerThreads.NONE;
   RecordStore store;
 
+  /** Added to the delay of each task that the store schedules. */
+  long timerDelayNanos;
+
   StoreHarness(long seed) {
     this(seed, StorageConfig.TINY);
   }
@@ -135,7 +138,7 @@ final class StoreHarness implements Scheduler, StorageListener {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    simulation.schedule(delayNanos, task);
+    simulation.schedule(delayNanos + timerDelayNanos, task);
   }
 
   @Override
