@@ -23,6 +23,8 @@ public class RecoveryLoad {
   private static final int FILL_WINDOW_BATCHES = 16;
   private static final long BATCH_INTERVAL_NANOS = 1_000_000;
 
+  private static final int TAG_COUNT = Integer.getInteger("tags", 0);
+
   private static long firstKey;
   private static long keyCount;
   private static int valueBytes;
@@ -112,9 +114,15 @@ public class RecoveryLoad {
     long sequence = System.currentTimeMillis();
     for (long index = startIndex; index < startIndex + count; index++) {
       ThreadLocalRandom.current().nextBytes(value);
-      String key = "r:" + (100_000_000_000L + firstKey + index % keyCount);
+      String key = createKey(firstKey + index % keyCount);
       batch.add(key.getBytes(StandardCharsets.US_ASCII), sequence, value);
     }
     return batch;
+  }
+
+  private static String createKey(long number) {
+    return TAG_COUNT == 0
+        ? "r:" + (100_000_000_000L + number)
+        : "{" + (100 + number % TAG_COUNT) + "}" + (100_000_000L + number);
   }
 }

@@ -64,6 +64,9 @@ public final class CatchUp {
   /** A source of a recovery is reported after this time without progress. */
   private static final long REPORT_SOURCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** With fewer records, the first steps of two more pulls cost more than they save. */
+  private static final int MIN_SPLIT_RECORDS = 100_000;
+
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final NodeContext context;
@@ -187,12 +190,54 @@ public final class CatchUp {
         tasks.add(mustAdoptValues ? new Task(set, findSources(set), 1, true, copy) : copy);
       }
       if (ReplicaSet.isOldHome(homeIndex) && !voting.isCaughtUp(set)) {
-        tasks.add(new Task(set, findSources(set), 1, false, null));
+        planCatchUp(set);
       }
     }
     plannedPartitionCount =
         tasks.stream().map(it -> it.replicaSet).distinct().mapToInt(CatchUp::countPartitions).sum();
     resumeTasks();
+  }
+
+  /** Each voting source sends half of the missed records, and then confirms the other half. */
+  private void planCatchUp(ReplicaSet set) {
+    List<Member> sources = findSources(set);
+    int partitionCount = countPartitions(set);
+    if (partitionCount < 2
+        || countRecords(set) < MIN_SPLIT_RECORDS
+        || sources.stream().filter(it -> isVoting(it) && !isEvicting(it)).count() < 2
+        || tasks.stream().anyMatch(it -> it.replicaSet.equals(set))) {
+      tasks.add(new Task(set, sources, 1, false, null));
+      return;
+    }
+    ReplicaSet lowerHalf = selectPartitions(set, 0, partitionCount / 2);
+    ReplicaSet upperHalf = selectPartitions(set, partitionCount / 2, partitionCount);
+    tasks.add(new Task(lowerHalf, sources, 1, false, null));
+    tasks.add(new Task(upperHalf, sources.reversed(), 1, false, null));
+  }
+
+  /** Returns the set with only its partitions of the ranks {@code [startRank, endRank)}. */
+  private static ReplicaSet selectPartitions(ReplicaSet set, int startRank, int endRank) {
+    List<PartitionRange> ranges = new ArrayList<>();
+    int rank = 0;
+    for (PartitionRange range : set.ranges()) {
+      int first = range.first() + Math.max(0, startRank - rank);
+      int last = Math.min(range.last(), range.first() + endRank - rank - 1);
+      if (first <= last) {
+        ranges.add(new PartitionRange(first, last));
+      }
+      rank += range.getSize();
+    }
+    return new ReplicaSet(set.index(), set.homes(), set.newHomeMask(), set.fence(), ranges);
+  }
+
+  private long countRecords(ReplicaSet set) {
+    return set.ranges().stream()
+        .mapToLong(it -> context.store.countRecords(it.getStartPosition(), it.getEndPosition()))
+        .sum();
+  }
+
+  private static boolean isEvicting(Member member) {
+    return member.transition() == Member.Transition.EVICTING;
   }
 
   private void setLargestSetBytes(long recordBytes) {
@@ -217,7 +262,7 @@ public final class CatchUp {
     return set.homes().subList(0, Ring.RACK_COUNT).stream()
         .filter(
             it -> it.diskId() != context.getDiskId() && it.transition() != Member.Transition.LOST)
-        .sorted(Comparator.comparing(it -> it.transition() == Member.Transition.EVICTING))
+        .sorted(Comparator.comparing(CatchUp::isEvicting))
         .toList();
   }
 
@@ -362,7 +407,7 @@ public final class CatchUp {
       if (pulls.getLast().getSlowStepCount() >= MAX_SLOW_STEPS
           && !pulls.getLast().isComplete()
           && isVoting(unusedSource)
-          && unusedSource.transition() != Member.Transition.EVICTING) {
+          && !isEvicting(unusedSource)) {
         hasReplacedSource = true;
         pulls.removeLast().cancel();
         Collections.swap(sources, pulls.size(), sources.size() - 1);

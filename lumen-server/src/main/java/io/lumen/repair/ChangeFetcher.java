@@ -1,5 +1,7 @@
 package io.lumen.repair;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.lumen.peer.Watermark;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
@@ -26,8 +28,11 @@ import org.agrona.collections.LongArrayList;
  * decides the cost, and never the result. See journal/decisions/watermarks.md.
  */
 final class ChangeFetcher extends Fetcher {
-  /** A larger interval has enough sub-tables for its children's digests to be stored ones. */
+  /** Once a pull has found missed writes, smaller intervals are likely to differ too. */
   static final int LEAF_RECORDS = 16_384;
+
+  /** The most records of one sub-table, which has the finest stored digest. */
+  private static final int SUB_TABLE_RECORDS = 1536;
 
   /** The part of the byte limit that a request aims at, so that few replies are cut short. */
   private static final double TARGET_FRACTION = 0.8;
@@ -83,7 +88,9 @@ final class ChangeFetcher extends Fetcher {
 
   @Override
   int getLeafRecordCount() {
-    return LEAF_RECORDS;
+    return receiver.isRestoring() || store.getLiveTraffic().isIdle()
+        ? LEAF_RECORDS
+        : SUB_TABLE_RECORDS;
   }
 
   @Override
@@ -93,6 +100,7 @@ final class ChangeFetcher extends Fetcher {
 
   private final class ChangeExchange extends FetchExchange {
     private final ChangeScan scan;
+    private long sourceNanos;
 
     ChangeExchange(int maxBytes) {
       super(maxBytes);
@@ -109,6 +117,11 @@ final class ChangeFetcher extends Fetcher {
     @Override
     public FrameType getType() {
       return FrameType.FETCH_CHANGES;
+    }
+
+    @Override
+    public long getSourceNanos() {
+      return sourceNanos;
     }
 
     @Override
@@ -152,6 +165,7 @@ final class ChangeFetcher extends Fetcher {
     @Override
     public void applyReply(ByteSource reply, Consumer<Boolean> completion) {
       Progress progress = readProgress(reply);
+      sourceNanos = MICROSECONDS.toNanos(reply.getInt());
       ByteBuffer records = reply.getRemainder();
       int recordBytes = records.remaining();
       LongArrayList received = new LongArrayList();

@@ -38,11 +38,33 @@ final class DigestDescent {
   private final Fetcher fetcher;
   private final @Nullable KeyedHash keyedHash;
 
+  /** From feature level 4 on, no digest is finer than a sub-table. */
+  private final boolean isCovering;
+
   /** {@code keyedHash} replaces the stored digests. It is used only below feature level 4. */
   DigestDescent(RecordStore store, Fetcher fetcher, @Nullable KeyedHash keyedHash) {
     this.store = store;
     this.fetcher = fetcher;
     this.keyedHash = keyedHash;
+    isCovering = fetcher instanceof ChangeFetcher;
+  }
+
+  void addInterval(Interval interval) {
+    comparisons.add(new Comparison(interval, isCovering));
+  }
+
+  /** Passes the next intervals to the fetcher, if they have become leaves since they were added. */
+  void skipLeaves() {
+    while (isCovering
+        && !comparisons.isEmpty()
+        && comparisons.getLast().interval.isWithinPartition()
+        && countRecords(comparisons.getLast().interval) <= fetcher.getLeafRecordCount()) {
+      fetcher.queuedIntervals.add(comparisons.removeLast().interval);
+    }
+  }
+
+  private long countRecords(Interval interval) {
+    return store.countRecords(interval.from(), interval.to());
   }
 
   Exchange createExchange(int maxBytes) {
@@ -76,6 +98,9 @@ final class DigestDescent {
         request.putLong(comparison.interval.from()).putLong(comparison.interval.to());
         scannedCount += comparison.startAttempt(store);
       }
+      if (isCovering) {
+        request.putBoolean(true);
+      }
       return scannedCount;
     }
 
@@ -87,11 +112,11 @@ final class DigestDescent {
     @Override
     public void applyReply(ByteSource reply, Consumer<Boolean> completion) {
       boolean mayRepeat = !store.getLiveTraffic().isIdle() && !fetcher.receiver.isRestoring();
-      long[] sourceDigests = new long[Positions.FANOUT];
       for (Comparison comparison : attempts) {
+        long[] sourceDigests = new long[Positions.FANOUT];
         Arrays.setAll(sourceDigests, _ -> reply.getLong());
         comparison.finishAttempt(store, sourceDigests);
-        if (mayRepeat && comparison.isWorthRepeating(store)) {
+        if (mayRepeat && comparison.isWorthRepeating(store, fetcher.getLeafRecordCount())) {
           comparisons.add(comparison);
         } else {
           queueDifferingChildren(comparison);
@@ -109,7 +134,7 @@ final class DigestDescent {
           continue;
         }
         if (!isLeaf(parent, child)) {
-          comparisons.add(new Comparison(child));
+          addInterval(child);
         } else if (child.from() > parent.interval.from()
             && !leaves.isEmpty()
             && leaves.getLast().to() == child.from()) {
@@ -125,8 +150,7 @@ final class DigestDescent {
           Math.max(
               parent.areAllDiffering() ? DENSE_LEAF_RECORDS : LEAF_RECORDS,
               child.isWithinPartition() ? fetcher.getLeafRecordCount() : 0);
-      return child.countPositions() <= Positions.FANOUT
-          || store.countRecords(child.from(), child.to()) <= leafRecords;
+      return child.countPositions() <= Positions.FANOUT || countRecords(child) <= leafRecords;
     }
 
     @Override
@@ -178,7 +202,7 @@ final class DigestDescent {
         }
       }
       if (end < to) {
-        comparisons.addFirst(new Comparison(new Interval(end, to)));
+        comparisons.addFirst(new Comparison(new Interval(end, to), false));
       }
       completion.accept(true);
     }

@@ -20,4 +20,9 @@ interface Exchange {
   void applyReply(ByteSource reply, Consumer<Boolean> completion);
 
   void requeueIntervals();
+
+  /** Returns how long the source has held the request, if its reply says so. */
+  default long getSourceNanos() {
+    return 0;
+  }
 }

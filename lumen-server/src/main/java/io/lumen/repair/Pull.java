@@ -23,6 +23,7 @@ import io.lumen.storage.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,12 @@ final class Pull {
   /** A step waits to be batched for a commit of the source, and for one of this node. */
   private static final int BATCHING_INTERVALS_PER_STEP = 2;
 
+  /** A node with a small commit buffer may still overlap this many steps, which are smaller. */
+  private static final int MIN_STEP_LIMIT = 16;
+
+  /** A longer wait in the step queues shrinks the window, so that requests do not time out. */
+  private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final NodeContext context;
   private final RecordStore store;
   private final Link link;
@@ -163,7 +170,7 @@ final class Pull {
     descent = new DigestDescent(store, fetcher, digestHash);
     for (Interval interval : owner.orderIntervals(getSetIntervals().toList())) {
       if (!isExact || digestHash != null) {
-        descent.comparisons.add(new Comparison(interval));
+        descent.addInterval(interval);
       } else {
         fetcher.queuedIntervals.add(interval);
       }
@@ -276,19 +283,24 @@ final class Pull {
     return activeExchanges.size() + Math.max(0, yieldingCount - uncommittedSlotCount) < slotCount;
   }
 
-  /** Returns how many steps share the budget's window. */
+  /** Returns how many steps share the budget's window. The commit buffer bounds their memory. */
   private int getStepCount() {
     return start == null || !fetcher.allowsConcurrency() || receiver.isOutOfCapacity()
         ? 1
-        : owner.getBudget().getOverlappingStepCount();
+        : Math.min(
+            owner.getBudget().getOverlappingStepCount(),
+            Math.max(
+                MIN_STEP_LIMIT,
+                store.getCommitBufferBytes() / 2 / BackgroundBudget.MAX_OVERLAPPING_STEP_BYTES));
   }
 
   private Exchange createExchange() {
     int stepBytes = owner.getBudget().getStepBytes(getStepCount());
     if (start == null) {
       return new WatermarkExchange();
-    } else if (descent.comparisons.isEmpty()
-        || fetcher.queuedIntervals.size() >= MIN_FETCH_INTERVALS) {
+    }
+    descent.skipLeaves();
+    if (descent.comparisons.isEmpty() || fetcher.queuedIntervals.size() >= MIN_FETCH_INTERVALS) {
       return fetcher.createExchange(Math.min(stepBytes, RepairSource.computeMaxFetchBytes(store)));
     }
     return descent.createExchange(stepBytes);
@@ -307,6 +319,7 @@ final class Pull {
         replicaSet.fence(),
         request.toBuffer(),
         (_, reply) -> {
+          long replyNanos = context.scheduler.getNanos();
           int replyBytes = reply == null ? 0 : reply.getSize();
           long costBytes =
               requestBytes + replyBytes + scannedCount * BackgroundBudget.SCAN_COST_BYTES;
@@ -317,7 +330,10 @@ final class Pull {
                 var step =
                     new Step(hasSucceeded, exchange instanceof Fetcher.FetchExchange, scannedCount);
                 if (hasSucceeded && !isComplete()) {
-                  yieldToLiveTraffic(startNanos, costBytes, () -> callback.accept(step));
+                  long queueNanos =
+                      exchange.getSourceNanos() + context.scheduler.getNanos() - replyNanos;
+                  yieldToLiveTraffic(
+                      startNanos, queueNanos, costBytes, () -> callback.accept(step));
                   if (owner.getPriority() != Priority.MINIMUM) {
                     step(callback);
                   }
@@ -380,8 +396,12 @@ final class Pull {
   /**
    * Ends a step with its commit, so that its latency includes this node's disk. Without live
    * traffic to yield to, that commit overlaps the next step instead.
+   *
+   * @param queueNanos the time in the two {@link io.lumen.peer.StepQueue}s and the source's commit,
+   *     where a step delays no live request. The rest shows the load of the link and of this disk.
    */
-  private void yieldToLiveTraffic(long startNanos, long costBytes, Runnable continuation) {
+  private void yieldToLiveTraffic(
+      long startNanos, long queueNanos, long costBytes, Runnable continuation) {
     yieldingCount++;
     BackgroundBudget budget = owner.getBudget();
     Priority priority = owner.getPriority();
@@ -398,8 +418,10 @@ final class Pull {
           long latencyNanos = context.scheduler.getNanos() - startNanos;
           boolean isSlow = budget.exceedsTargetLatency(priority, latencyNanos, batchingNanos);
           slowStepCount = Math.max(0, slowStepCount + (isSlow ? 1 : -1));
+          long exemptNanos =
+              Math.max(batchingNanos, Math.min(queueNanos, MAX_QUEUE_NANOS) + batchingNanos / 2);
           context.scheduler.schedule(
-              budget.finishStep(priority, costBytes, latencyNanos, batchingNanos, getStepCount()),
+              budget.finishStep(priority, costBytes, latencyNanos, exemptNanos, getStepCount()),
               () -> resume(continuation));
         });
   }

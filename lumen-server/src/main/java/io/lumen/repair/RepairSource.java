@@ -1,5 +1,7 @@
 package io.lumen.repair;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.lumen.peer.Call;
 import io.lumen.peer.EpochFence;
 import io.lumen.peer.NodeContext;
@@ -33,6 +35,11 @@ public final class RepairSource {
   static final int MAX_FETCH_RECORDS = 8192;
   static final int MAX_FETCH_BYTES = 1 << 20;
 
+  private static final int INTERVAL_BYTES = 2 * Long.BYTES;
+
+  /** After splits, this node may have to read far more records than the puller has. */
+  private static final int MAX_DIGEST_READS = 2 * MAX_FETCH_RECORDS;
+
   private static final int INITIAL_REPLY_BYTES = 1 << 10;
 
   private final NodeContext context;
@@ -51,22 +58,46 @@ public final class RepairSource {
     this.epochFence = epochFence;
   }
 
-  /** The request is pairs of positions; the reply has the digests of each interval's children. */
+  /**
+   * The request is pairs of positions; the reply has the digests of each interval's children. A
+   * further byte asks for {@link RecordStore#getCoveringDigests}.
+   */
   public void handleGetDigests(Call call, Frame frame) {
-    if (frame.body().remaining() > MAX_INTERVALS * 2 * Long.BYTES) {
+    if (frame.body().remaining() > MAX_INTERVALS * INTERVAL_BYTES + 1) {
       throw new ProtocolException("Too many intervals: limit=" + MAX_INTERVALS);
+    } else if (frame.body().remaining() % INTERVAL_BYTES == 1) {
+      context.steps.handleFrame(
+          frame, it -> answerDigests(call, it, true), _ -> call.connection().close());
+    } else {
+      answerDigests(call, frame, false);
     }
+  }
+
+  private void answerDigests(Call call, Frame frame, boolean isCovering) {
     var reply = new ByteSink();
-    for (var source = new ByteSource(frame.body()); source.hasRemaining(); ) {
+    var source = new ByteSource(frame.body());
+    long readCount = 0;
+    for (int count = Math.ceilDiv(frame.body().remaining() - (isCovering ? 1 : 0), INTERVAL_BYTES);
+        count > 0;
+        count--) {
       long from = source.getLong();
       long to = source.getLong();
       if (!admit(call, frame, from, to)) {
         return;
       }
-      for (long digest : context.store.getChildDigests(from, to)) {
-        reply.putLong(digest);
+      long[] digests;
+      if (!isCovering) {
+        digests = context.store.getChildDigests(from, to);
+      } else if (readCount < MAX_DIGEST_READS) {
+        readCount += context.store.countCoveringDigestReads(from, to);
+        digests = context.store.getCoveringDigests(from, to);
+      } else {
+        digests = new long[Positions.FANOUT];
+        Arrays.fill(digests, Comparison.OMITTED_DIGEST);
       }
+      Arrays.stream(digests).forEach(reply::putLong);
     }
+    context.statistics.repairRecordsScanned += readCount;
     replyWhenFlushed(call, reply);
   }
 
@@ -155,17 +186,30 @@ public final class RepairSource {
         });
   }
 
-  /** The request is that of a {@link ChangeFetcher}, and the reply as for any fetch. */
+  /**
+   * The request is that of a {@link ChangeFetcher}. The reply is as for any fetch, with the
+   * microseconds since the request's arrival before the records.
+   */
   public void handleFetchChanges(Call call, Frame frame) {
+    long arrivalNanos = context.scheduler.getNanos();
     context.steps.handleFrame(
-        frame, it -> answerFetchChanges(call, it), _ -> call.connection().close());
+        frame, it -> answerFetchChanges(call, it, arrivalNanos), _ -> call.connection().close());
   }
 
-  private void answerFetchChanges(Call call, Frame frame) {
+  private void answerFetchChanges(Call call, Frame frame, long arrivalNanos) {
     var reply = new ByteSink(INITIAL_REPLY_BYTES, true).putInt(0).putLong(0);
+    int timeOffset = reply.reserve(Integer.BYTES);
     var source = new ByteSource(frame.body());
     var changes = new ChangeReply(context.store, source, reply);
-    answerFetch(call, frame, source, reply, changes::appendRecords);
+    if (appendIntervals(call, frame, source, reply, changes::appendRecords)) {
+      replyWhenFlushed(
+          call,
+          reply,
+          () -> {
+            long micros = NANOSECONDS.toMicros(context.scheduler.getNanos() - arrivalNanos);
+            reply.getBuffer().putInt(timeOffset, Math.clamp(micros, 0, Integer.MAX_VALUE));
+          });
+    }
     context.statistics.repairRecordsSent += changes.getRecordCount();
     context.statistics.repairRecordsScanned += changes.getScannedCount();
   }
@@ -220,18 +264,27 @@ public final class RepairSource {
         Records.computePartition(buffer, offset), Records.hashKey(buffer, offset));
   }
 
+  private void answerFetch(
+      Call call, Frame frame, ByteSource intervals, ByteSink reply, LongBinaryOperator appender) {
+    if (appendIntervals(call, frame, intervals, reply, appender)) {
+      replyWhenFlushed(call, reply);
+    }
+  }
+
   /**
+   * Returns false if it has refused the request.
+   *
    * @param appender appends the records of an interval to {@code reply}, and returns the position
    *     reached
    */
-  private void answerFetch(
+  private boolean appendIntervals(
       Call call, Frame frame, ByteSource intervals, ByteSink reply, LongBinaryOperator appender) {
     int completedCount = 0;
     for (; intervals.hasRemaining(); completedCount++) {
       long from = intervals.getLong();
       long to = intervals.getLong();
       if (!admit(call, frame, from, to)) {
-        return;
+        return false;
       }
       long end = appender.applyAsLong(from, to);
       if (end < to) {
@@ -240,7 +293,7 @@ public final class RepairSource {
       }
     }
     reply.getBuffer().putInt(0, completedCount);
-    replyWhenFlushed(call, reply);
+    return true;
   }
 
   /**
@@ -297,10 +350,15 @@ public final class RepairSource {
   }
 
   private void replyWhenFlushed(Call call, ByteSink reply) {
+    replyWhenFlushed(call, reply, () -> {});
+  }
+
+  private void replyWhenFlushed(Call call, ByteSink reply, Runnable sendListener) {
     context.statistics.repairBytesSent += Frame.HEADER_BYTES + reply.getSize();
     context.committer.runWhenFlushed(
         reply.getSize(),
         () -> {
+          sendListener.run();
           call.reply(reply.toBuffer());
           reply.release();
         });

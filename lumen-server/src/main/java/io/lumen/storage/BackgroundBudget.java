@@ -37,9 +37,10 @@ public final class BackgroundBudget {
   static final int MAX_STEP_BYTES = 1 << 20;
 
   /** Overlapping steps have at most this cost, which holds a source for about a millisecond. */
-  private static final int MAX_OVERLAPPING_STEP_BYTES = 256 << 10;
+  public static final int MAX_OVERLAPPING_STEP_BYTES = 256 << 10;
 
-  private static final int MAX_WINDOW_BYTES = 4 << 20;
+  /** Carries 250 MB/s between two busy nodes, where a step takes 60 ms. */
+  private static final int MAX_WINDOW_BYTES = 16 << 20;
 
   /** Above the latency of two commits of a loaded disk, and below the queue of a saturated one. */
   private static final long TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(40);

@@ -100,6 +100,36 @@ final class IntervalQueries {
     return digests;
   }
 
+  /** See {@link RecordStore#getCoveringDigests}. */
+  long[] computeCoveringDigests(long from, long to) {
+    long[] digests = new long[Positions.FANOUT];
+    for (int child = 0; child < Positions.FANOUT; child++) {
+      long start = table.skipEmptyPartitions(Positions.getChildStart(from, to, child));
+      long end = Positions.getChildStart(from, to, child + 1);
+      if (start < end) {
+        boolean isEndStored = table.skipEmptyPartitions(end - 1) < end;
+        digests[child] =
+            computeDigest(
+                table.getSubTable(start).getStart(),
+                isEndStored ? table.getSubTable(end - 1).getEnd() : end);
+      }
+    }
+    return digests;
+  }
+
+  /** See {@link RecordStore#countCoveringDigestReads}. */
+  long countCoveringDigestReads(long from, long to) {
+    long readCount = 0;
+    if (Positions.getPartition(from) == Positions.getPartition(to - 1)) {
+      for (long position = table.skipEmptyPartitions(from); position < to; ) {
+        SubTable subTable = table.getSubTable(position);
+        readCount += subTable.hasTotals() ? 1 : subTable.getRecordCount();
+        position = subTable.getEnd();
+      }
+    }
+    return readCount;
+  }
+
   long estimateChildDigestReads(long from, long to) {
     long subTableCount = estimateSubTableCount(from, to);
     long recordCount = countRecords(from, to);

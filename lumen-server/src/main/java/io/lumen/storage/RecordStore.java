@@ -421,6 +421,19 @@ public final class RecordStore implements AutoCloseable {
     return intervals.computeChildDigests(from, to);
   }
 
+  /**
+   * Like {@link #getChildDigests}, with each child extended to the bounds of its sub-tables, whose
+   * digests are stored. If two stores have one such digest, they have the same child.
+   */
+  public long[] getCoveringDigests(long from, long to) {
+    return intervals.computeCoveringDigests(from, to);
+  }
+
+  /** Returns the stored digests that this reads in a partition, and the records after splits. */
+  public long countCoveringDigestReads(long from, long to) {
+    return intervals.countCoveringDigestReads(from, to);
+  }
+
   /** Like {@link #getChildDigests}, but reads and hashes every record of the interval. */
   public long[] computeKeyedDigests(long from, long to, KeyedHash hash) {
     return scanner.computeKeyedDigests(from, to, countRecords(from, to), hash);
