@@ -16,6 +16,7 @@ Counts are totals of `scripts/simulate`. A mutation runs with `--mutation`.
 | Parallel phases (`ParallelInput`) | 1/3 | 57,073 writes and 17,910 reads in 90 seeds | `PARALLEL_WRITE_IS_NOT_LOGGED`: 1 of 6 |
 | `FastPath`, with direct receive buffers and values of one size | The same | | `FAST_PATH_SKIPS_CUTOFF`: 12 of 180 |
 | Replay in shards | The same | 92,517 records in 500 seeds | `REPLAY_OMITS_SHARD_TOTALS`: 3 of 30 |
+| `MirrorWriter`, from the feed into a second cluster (`MirrorTarget`) | About 1/7 | 910 keys compared in 12 such seeds | |
 | Suspect records, after a recovery at level 3 | 1/20 | 40 exits in 16 such seeds | |
 | Clocks that step by up to 6 h, or 5 s beside cut-offs | 1/4 | 266 faults in 500 seeds | |
 | Faults at `GET_WATERMARK`, `QUERY` and `LIST_CHANGES` | All | 404, 165 and 151 in 500 seeds | |
@@ -38,7 +39,7 @@ Counts are totals of `scripts/simulate`. A mutation runs with `--mutation`.
 
 ## Not covered
 
-- **The mirror.** It blocks real threads on two `LumenClient`s and reads the real clock, and a `SimulatedCluster` owns its `Simulation`. The seeds check the feed that it reads, and imports like its writes.
+- The mirror's threads, cursor file and retries: `FeedFollower` blocks real threads, and reads the real clock. The target has no faults.
 - The epoch fence of a phase: with `ParallelReplica.Worker.passesFence` always true, 90 seeds passed.
 - Races between the threads of a phase: groups run one after another, in the order of their tickets.
 - RESP and HTTP requests with several keys, their scans, and exhausted quotas. The Java client's batch splitter and the failure of a worker have only `SimulatedWorkersTest`.
@@ -49,3 +50,4 @@ Counts are totals of `scripts/simulate`. A mutation runs with `--mutation`.
 | Seeds | Code | Failures |
 |---|---|---|
 | 50001 to 50500 | All additions but the parallel phases and the recovery at level 3 | 0 |
+| 60001 to 60400 | All but the mirror | 0 |

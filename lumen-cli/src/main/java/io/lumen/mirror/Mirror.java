@@ -73,7 +73,12 @@ public final class Mirror {
       follower = current;
       current.followFeed(
           new MirrorWriter(
-              target, trustsGenerations || origin.wasEmpty(), warnings, recordCount, conflictCount),
+              target::putVersions,
+              target::getAll,
+              trustsGenerations || origin.wasEmpty(),
+              warnings,
+              recordCount,
+              conflictCount),
           () -> {
             erasures.requestErasureIfDue(
                 Duration.ofNanos(System.nanoTime() - startNanos), recordCount.sum());

@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -23,22 +25,26 @@ import java.util.stream.IntStream;
  * <p>Invariant: it returns only when the target holds each version or a higher one, or another
  * value of that version.
  */
-final class MirrorWriter implements FeedFollower.PageConsumer {
+public final class MirrorWriter implements FeedFollower.PageConsumer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
-  private final LumenClient target;
+  private final Function<RecordList, List<Outcome>> targetWriter;
+  private final UnaryOperator<RecordList> targetReader;
   private final boolean trustsGenerations;
   private final Warnings warnings;
   private final LongAdder recordCount;
   private final LongAdder conflictCount;
 
-  MirrorWriter(
-      LumenClient target,
+  /** The two functions block, as {@link LumenClient#putVersions} and its {@code getAll} do. */
+  public MirrorWriter(
+      Function<RecordList, List<Outcome>> targetWriter,
+      UnaryOperator<RecordList> targetReader,
       boolean trustsGenerations,
       Warnings warnings,
       LongAdder recordCount,
       LongAdder conflictCount) {
-    this.target = target;
+    this.targetWriter = targetWriter;
+    this.targetReader = targetReader;
     this.trustsGenerations = trustsGenerations;
     this.warnings = warnings;
     this.recordCount = recordCount;
@@ -70,7 +76,7 @@ final class MirrorWriter implements FeedFollower.PageConsumer {
   /** Returns the records to write again. */
   private RecordList writeRecords(RecordList records) {
     checkOrder(records, index -> Generations.isCount(records.getGeneration(index)));
-    List<Outcome> outcomes = target.putVersions(records);
+    List<Outcome> outcomes = targetWriter.apply(records);
     checkOrder(records, index -> outcomes.get(index) == Outcome.STALE_GENERATION);
     var failed = new RecordList(0, 0);
     for (int index = 0; index < records.size(); index++) {
@@ -104,7 +110,7 @@ final class MirrorWriter implements FeedFollower.PageConsumer {
     }
     var keys = new RecordList();
     Arrays.stream(indexes).forEach(index -> keys.addKey(records.getKey(index)));
-    RecordList stored = target.getAll(keys);
+    RecordList stored = targetReader.apply(keys);
     for (int keyIndex = 0; keyIndex < indexes.length; keyIndex++) {
       KeyVersion version = records.getVersion(indexes[keyIndex]);
       KeyVersion storedVersion = stored.getVersion(keyIndex);

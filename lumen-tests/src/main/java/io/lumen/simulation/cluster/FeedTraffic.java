@@ -10,6 +10,7 @@ import io.lumen.client.RecoveredException;
 import io.lumen.feed.ChangeFeed;
 import io.lumen.feed.FeedFilter;
 import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.LifeCycleException;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ final class FeedTraffic {
   private final Map<Meter, KeyVersion> emittedVersions = new HashMap<>();
   private final List<Position> positions =
       new ArrayList<>(List.of(new Position(ChangePage.FIRST_CURSOR, null)));
+  private final Optional<MirrorTarget> mirror;
   private long pollNumber;
   private long nextPollNanos;
   private long roundCount;
@@ -52,6 +55,13 @@ final class FeedTraffic {
     this.workload = workload;
     this.counters = counters;
     random = cluster.getSimulation().createRandom();
+    // A mirror needs level 4 from its start.
+    boolean hasGenerationLevel =
+        cluster.getRings().getLatest().getFeatureLevel() >= Versions.GENERATION_LEVEL;
+    mirror =
+        hasGenerationLevel && random.nextBoolean()
+            ? Optional.of(new MirrorTarget(cluster))
+            : Optional.empty();
   }
 
   void start() {
@@ -71,6 +81,7 @@ final class FeedTraffic {
             },
             SECONDS.toNanos(60));
     Invariant.FEED.check(isEnded, "F4: no round ends on a stable cluster");
+    mirror.ifPresent(MirrorTarget::checkRecords);
   }
 
   private void pollPage(Gateway gateway, int count) {
@@ -137,6 +148,7 @@ final class FeedTraffic {
             records.getVersion(index));
       }
     }
+    mirror.ifPresent(it -> it.mergePage(records));
     positions.add(
         new Position(page.cursor(), page.isRoundEnded() ? null : position.requiredVersions()));
     if (page.isRoundEnded()) {

@@ -32,6 +32,7 @@ public enum Invariant {
   SCAN("a scan returns each acknowledged key of its partitions once"),
   OUTAGE("a count or an event shows a state that its key had during the request"),
   FEED("the change feed keeps F1 to F4"),
+  MIRROR("a healthy target keeps the highest emitted version, with its value and time"),
   SCRUB("scrubbing repairs the damage that recovery would meet, and reports no other"),
   LIFE_CYCLE("deletes, resets and silent listings obey the rules of the history checker"),
   SINGLE_RING("every epoch has one ring"),

@@ -36,6 +36,7 @@ abstract class SeedRangeFixture {
           "exits with suspect records",
           "parallel REPLICATE",
           "parallel READ_RECORDS",
+          "mirrored keys",
           "RESP reads",
           "HTTP writes",
           "faults at GET_WATERMARK",
