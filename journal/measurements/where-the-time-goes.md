@@ -57,3 +57,8 @@ With all three healthy, listing changes for repair took 18% of the 8-core nodes'
 [The comparison of routes](../decisions/relays.md#the-run-on-300-machines) has the latencies. With 200 clients, a median server's one core went to the node (0.24), the tunnel (0.40), steal time (0.07) and idling (0.26), and its
 event loop waited 0.29 s of each second for that core. It handled 11,000 segments in and 16,000 out for 27,000 replica writes, and sending took 35% of the node's CPU. So the machines were busy, with packets.
 With sharded clients the node took 0.11, at 77,000 writes per CPU-second, and 0.69 was idle.
+
+## Questions for the second runs
+
+1. Does the new choice of links and relays remove the errors of 1,000 new clients on 300 machines, and does a node that waits for its CPU gain by granting a longer interval?
+2. Do the parallel phases, the uplink's backoff and the new pacing of repair let the national fleet hold its p99, and a restarted rack vote within 30 s? A fifth of it first, and then the whole.
