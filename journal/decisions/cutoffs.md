@@ -64,6 +64,7 @@ The same load and CPUs as above, on a busier machine. Each row is one run, with 
 | A prefill and the AOT training, with a profiler | 16.8 | 652 | 39 |
 | **The backlog and the AOT training** | 13.7 | 18.8 | 1.4 |
 | The same, with 4.4% steal time | 16.3 | 25.2 | 1.5 |
+| The same | 31.0, and 13.1 once scheduled | 14.5 | 1.1 of the lower |
 
 - **The backlog** (`SpaceBacklog`) logs a displaced record at once, and queues it in chunks. A timer inserts 32 KiB each millisecond. A page waits until it is empty, and the cleaner inserts what it would overtake.
   Late writes are still inserted at once, because only the table can tell whether to log them. So a crash before the insertion can leave a home with a later `SUPERSEDED` value of the same version.
@@ -82,13 +83,13 @@ No cluster was compared that way, nor with and without the new profiles.
 | Pages list the later versions, which [exactness needs](../bugs/cutoffs/losing-value-entered-the-cutoff.md) | 20.5 | 10.3 | 2.0 |
 | And four transfers for each owner, and insertion from native memory | 21.0 | 9.5 | 2.2 |
 | And reused buffers, and hashes for those versions | 21.8; 23.0; 27.2 with 4.4% steal time | 11.0; 10.3; 9.1 to 10.8 | 2.0; 2.2; 2.7 |
-| And two transfers again | 23.2 | 10.3 | 2.3 |
+| And two transfers again | 23.2; 20.4 | 10.3; 7.5 | 2.3; 2.7 |
 
 **The closing** misses its goal of 2, and is slower than before. None of these changes gained more than the runs differ. Each loop is two thirds busy: 31% of that reads and sends pages, 24% inserts the result,
 and 16% merges. Every key is read five times, sent four times and inserted three times. Untried: the homes compare a digest of their answers, and each builds the equal partitions locally.
 Without writers' times, most partitions differ in a few keys around T, so that needs a comparison by key.
 
-**An export of 5%** of a cut-off takes 1.6 to 2.1 s, against 5.1 to 7.3 s for all: about 0.33, not 0.2. It took 2.0 to 2.1 s against 4.5 to 4.8 s at 6d7011b8. The AOT training, the parser of one command and
+**An export of 5%** of a cut-off takes 1.5 to 2.1 s, against 4.5 to 7.3 s for all: about 0.33, not 0.2. It took 2.0 to 2.1 s against 4.5 to 4.8 s at 6d7011b8. The AOT training, the parser of one command and
 matching without a copy of the key were measured only together. `lumen cutoff list`, which only starts and connects, takes 0.8 to 0.9 s of the 1.0 s that the goal allows. Each home needed 0.5 s to
 visit its keys, and the new JVM spends 3.6 CPU-seconds compiling. A rare pattern is slower, because one thread searches for the two marked rows.
 

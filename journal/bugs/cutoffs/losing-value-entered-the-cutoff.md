@@ -14,6 +14,8 @@ The missing invariant: **a value that has a rival counts only if two homes took 
 - A new home drops its own open entries before it copies the answers. Its live copy can take x before y, which made x a second vote.
 - Between two values that are both before T, the closing gave the third home only 2 s. It now waits until that is `DOWN`, as a read does.
 
+The seeds now race two values across T, and check that the loser is absent. With `--mutation CUTOFF_FORGETS_CONFLICT`, 2 of 48 failed at 84dc2829.
+
 | Rejected, by argument | Why |
 |---|---|
 | Always take the second-highest of three answers | It needs no state, but a restarted or new home copies x, which then has two answers. It also gives up the third copy's cover for a rolled-back disk. |
