@@ -55,7 +55,7 @@ All are from a busy AMD EPYC VM, with TLS, 2 M meters of 200 bytes, and logs in 
 
 `feed-step-queue.patch` answers one listing in each turn of the event loop. That gave 15.7 ms and 1.55 cores, which is within the noise, so it was not in the product.
 
-**Short steps.** The 16 ranges of a consumer arrived together, and took one turn of the event loop. `ListingQueue` now runs one step of about 512 changes in each turn.
+**Short steps.** The 16 ranges of a consumer arrived together, and took one turn of the event loop. `ListingQueue` now runs one short step in each turn.
 The index scan was 23% of a node's samples, so it first tests whole cache lines: 50 to 78 instead of 111 to 156 ms for 16.8 M slots in a microbenchmark, where loading them takes 32 ms.
 With 10 M meters and 300,000 writes/s on 7 or 8 CPUs, and logs in memory; each figure is one run:
 
@@ -67,6 +67,8 @@ With 10 M meters and 300,000 writes/s on 7 or 8 CPUs, and logs in memory; each f
 
 So the price is the speed of the first round, which steps that end between partitions did not restore. On an idle 32-core VM, with logs on its disk, that round took 7.8 s at a p99 of 49 ms before,
 and 14 s at 14.8, 15.4 and 24.7 ms after. The load of those runs ended too early for the later steps.
+Those steps also slowed a mirror with an 80 ms round trip to 358,000 to 421,000 records/s, with a lag of 10 to 12 s. So a step now has about 1,024 changes, and the loop no longer sleeps between two:
+465,000 to 493,000 records/s, with a lag of 6.3 to 8.0 s after the first round. One run each. The table is for steps of 512.
 Half of the remaining cost is the index scan, which only a list of changed keys, kept by the write path, would avoid.
 
 **Mirror.** `measure_mirror`, with both clusters, 500,000 writes/s and the mirror on 10 CPUs. One run each, of 30 to 35 s. `packet-delay.c` adds the round trip to the source, because the kernel has no netem.

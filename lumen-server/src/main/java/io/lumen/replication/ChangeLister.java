@@ -29,15 +29,19 @@ public final class ChangeLister {
   private static final int MAX_RECORD_BYTES = 512 << 10;
 
   /**
-   * A step takes about 0.25 ms. It covers as many whole partitions as should have this many
-   * changes, because an end within a partition takes a sort and a second scan.
+   * A step takes about 0.5 ms. It covers as many whole partitions as should have this many changes,
+   * because an end within a partition takes a sort and a second scan.
    */
-  private static final int TARGET_STEP_RECORDS = 512;
+  private static final int TARGET_STEP_RECORDS = 1024;
 
-  private static final int MAX_STEP_RECORDS = 3 * TARGET_STEP_RECORDS;
+  private static final int MAX_STEP_RECORDS = 2 * TARGET_STEP_RECORDS;
   private static final int MAX_STEP_GROWTH_FACTOR = 16;
   private static final int MAX_STEPS_PER_LISTING = 10;
-  private static final long STEP_DELAY_NANOS = MICROSECONDS.toNanos(50);
+
+  /**
+   * A timer lets the event loop read its sockets first. With a longer one, the loop would sleep.
+   */
+  private static final long STEP_DELAY_NANOS = MICROSECONDS.toNanos(1);
 
   private static final int COMMIT_OFFSET = Long.BYTES;
   private static final int IS_FULL_OFFSET = 2 * Long.BYTES;
