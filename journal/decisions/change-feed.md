@@ -68,7 +68,7 @@ With 10 M meters and 300,000 writes/s on 7 or 8 CPUs, and logs in memory; each f
 So the price is the speed of the first round, which steps that end between partitions did not restore. On an idle 32-core VM, with logs on its disk, that round took 7.8 s at a p99 of 49 ms before,
 and 14 s at 14.8, 15.4 and 24.7 ms after. The load of those runs ended too early for the later steps.
 Those steps also slowed a mirror with an 80 ms round trip to 358,000 to 421,000 records/s, with a lag of 10 to 12 s. So a step now has about 1,024 changes, and the loop no longer sleeps between two:
-465,000 to 493,000 records/s, with a lag of 6.3 to 8.0 s after the first round. One run each. The table is for steps of 512.
+465,000 to 493,000 records/s, with a lag of 6.3 to 8.0 s after the first round. One run each. The table is for steps of 512. With 1,024, in one run, the feed raised write p99 from 11.6 to 13.0 ms and the cores from 1.26 to 1.70; the first round took 12 s at a p99 of 40.5 ms.
 Half of the remaining cost is the index scan, which only a list of changed keys, kept by the write path, would avoid.
 
 **Mirror.** `measure_mirror`, with both clusters, 500,000 writes/s and the mirror on 10 CPUs. One run each, of 30 to 35 s. `packet-delay.c` adds the round trip to the source, because the kernel has no netem.
