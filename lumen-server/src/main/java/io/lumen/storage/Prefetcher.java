@@ -2,6 +2,8 @@ package io.lumen.storage;
 
 import static org.agrona.UnsafeApi.getFloat;
 
+import java.lang.foreign.Arena;
+
 /**
  * Loads native memory into the cache, with many cache misses in flight at once.
  *
@@ -16,13 +18,15 @@ final class Prefetcher {
   /** Ranges start and end at a multiple of this, so no such unit spans two cache lines. */
   static final int ALIGNMENT_BYTES = 16;
 
-  private static final int STRIDES_PER_RANGE = 4;
+  private static final int STRIDE_COUNT_BITS = 2;
 
   /** Beyond this, the hardware prefetcher follows a copy by itself. */
-  static final int MAX_RANGE_BYTES = STRIDES_PER_RANGE * CACHE_LINE_BYTES + ALIGNMENT_BYTES;
+  static final int MAX_RANGE_BYTES = (CACHE_LINE_BYTES << STRIDE_COUNT_BITS) + ALIGNMENT_BYTES;
+
+  /** A line that is never written. It stands for absent memory, which saves a loop a branch. */
+  static final long ZERO_LINE_ADDRESS = Arena.global().allocate(CACHE_LINE_BYTES).address();
 
   private final long[] addresses;
-  private final int[] strides;
 
   /** Storing the sum keeps the compiler from removing the loads. */
   @SuppressWarnings("UnusedVariable")
@@ -30,7 +34,6 @@ final class Prefetcher {
 
   Prefetcher(int capacity) {
     addresses = new long[capacity];
-    strides = new int[capacity];
   }
 
   /** Loads a region that is too short for the hardware prefetcher. */
@@ -51,18 +54,17 @@ final class Prefetcher {
     addresses[index] = address;
   }
 
-  long getLine(int index) {
-    return addresses[index];
-  }
-
   /** {@code byteCount} is at most {@link #MAX_RANGE_BYTES}. */
   void setRange(int index, long address, int byteCount) {
-    addresses[index] = address;
-    strides[index] = (byteCount - ALIGNMENT_BYTES) / STRIDES_PER_RANGE;
+    addresses[index] = encodeRange(address, byteCount);
   }
 
   /** Loads the lines with an index below {@code count}. */
   void loadLines(int count) {
+    loadLines(addresses, count);
+  }
+
+  static void loadLines(long[] addresses, int count) {
     float sum = 0;
     for (int index = 0; index < count; index++) {
       sum += getFloat(addresses[index]);
@@ -72,17 +74,30 @@ final class Prefetcher {
 
   /** Loads the ranges with an index below {@code count}. */
   void loadRanges(int count) {
+    loadRanges(addresses, count);
+  }
+
+  /** Loads the first {@code count} results of {@link #encodeRange}. */
+  static void loadRanges(long[] ranges, int count) {
     float sum = 0;
     for (int index = 0; index < count; index++) {
-      long address = addresses[index];
-      long stride = strides[index];
-      sum +=
-          getFloat(address)
-              + getFloat(address + stride)
-              + getFloat(address + 2 * stride)
-              + getFloat(address + 3 * stride)
-              + getFloat(address + 4 * stride);
+      sum += loadRange(ranges[index]);
     }
     sink = sum;
+  }
+
+  private static float loadRange(long range) {
+    long address = range >>> Byte.SIZE;
+    long stride = range & 0xFF;
+    return getFloat(address)
+        + getFloat(address + stride)
+        + getFloat(address + 2 * stride)
+        + getFloat(address + 3 * stride)
+        + getFloat(address + 4 * stride);
+  }
+
+  /** Packs an address and a stride. {@code byteCount} is at most {@link #MAX_RANGE_BYTES}. */
+  static long encodeRange(long address, int byteCount) {
+    return (address << Byte.SIZE) | ((byteCount - ALIGNMENT_BYTES) >> STRIDE_COUNT_BITS);
   }
 }

@@ -188,7 +188,7 @@ final class RecordTable {
   long findNextEntry(RecordBatch keys, int i) {
     if (fastPath != null) {
       long entry = fastPath.findCandidate(keys, i);
-      if (entry == Entries.NONE || hasKey(entry, keys, i)) {
+      if (entry == Entries.NONE || fastPath.hasPrefetchedKey(keys, i, entry)) {
         return entry;
       }
     }
@@ -197,8 +197,13 @@ final class RecordTable {
 
   /** Like {@link #findEntry}, but faster for the record at which {@link #overwrite} stopped. */
   long findEntryAfterOverwrite(RecordBatch batch, int i) {
-    long entry = fastPath == null ? Entries.NONE : fastPath.getPrefetchedEntry(i);
-    return entry != Entries.NONE && hasKey(entry, batch, i) ? entry : findEntry(batch, i);
+    if (fastPath != null) {
+      long entry = fastPath.getPrefetchedEntry(i);
+      if (entry != Entries.NONE && fastPath.hasPrefetchedKey(batch, i, entry)) {
+        return entry;
+      }
+    }
+    return findEntry(batch, i);
   }
 
   /**
@@ -217,7 +222,7 @@ final class RecordTable {
     }
   }
 
-  private boolean hasKey(long entry, RecordBatch batch, int i) {
+  boolean hasKey(long entry, RecordBatch batch, int i) {
     return Records.haveSameKey(
         getBuffer(entry), getOffset(entry), batch.getBuffer(), batch.getOffset(i));
   }

@@ -118,6 +118,8 @@ final class SlabAllocator implements ChunkSource {
   SlabAllocator(Memory memory, int pageBytes) {
     this.memory = memory;
     this.pageBytes = pageBytes;
+    nativeAddresses[0] = Prefetcher.ZERO_LINE_ADDRESS; // Address 0 may be prefetched.
+    chunkSizes[0] = Prefetcher.ALIGNMENT_BYTES;
     boolean useHugePages = isOffHeap() && pageBytes == Memory.HUGE_PAGE_BYTES;
     pagePool = new PagePool(memory, pageBytes, useHugePages ? HugePageSupply.start() : null);
   }
