@@ -82,7 +82,7 @@ public final class ReaderPool {
     flushes.flushChannels();
     Reader loop = readers.get(0);
     for (loop.processGroups(); !tryEndPhase(loop); loop.processGroups()) {
-      LockSupport.park(this);
+      loop.waitForSignal();
     }
   }
 
@@ -96,12 +96,12 @@ public final class ReaderPool {
 
   void stopWorkers() {
     isStopped = true;
-    readers.forEach(reader -> LockSupport.unpark(reader.thread));
+    readers.forEach(Reader::signalThread);
   }
 
   private void wakeReaders(int count) {
     for (Reader reader; count > 0 && (reader = pollIdleReader()) != null; count--) {
-      LockSupport.unpark(reader.thread);
+      reader.signalThread();
     }
   }
 
@@ -176,6 +176,8 @@ public final class ReaderPool {
     /** The input that the current group has reserved. */
     int groupBytes;
 
+    private volatile boolean isSignaled;
+
     Reader(ParallelStage stage, int index, ThreadFactory factory) {
       this.stage = stage;
       this.index = index;
@@ -185,8 +187,24 @@ public final class ReaderPool {
     private void runWorker() {
       while (!isStopped) {
         processGroups();
+        waitForSignal();
+      }
+    }
+
+    void signalThread() {
+      isSignaled = true;
+      LockSupport.unpark(thread);
+    }
+
+    /** A worker sleeps at once, because no other thread waits for one that has no group. */
+    void waitForSignal() {
+      if (index == 0) {
+        BusyWait.tryWaitUntil(() -> isSignaled);
+      }
+      while (!isSignaled) {
         LockSupport.park(this);
       }
+      isSignaled = false;
     }
 
     /** Returns when the queue is empty. */
@@ -200,11 +218,12 @@ public final class ReaderPool {
         wakeReaders(1);
         stage.processGroup(index);
         if (readBytes >= MIN_GROUP_BYTES / 2) {
-          nanosPerByte +=
-              ((double) (System.nanoTime() - startNanos) / readBytes - nanosPerByte) / 8;
+          // The limit keeps a preemption from shrinking the next groups.
+          double sample = (double) (System.nanoTime() - startNanos) / readBytes;
+          nanosPerByte += (Math.min(sample, 2 * nanosPerByte) - nanosPerByte) / 8;
         }
         if (endGroup() && index > 0) {
-          LockSupport.unpark(readers.get(0).thread);
+          readers.get(0).signalThread();
         }
       }
     }

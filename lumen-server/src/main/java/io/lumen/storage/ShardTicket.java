@@ -1,6 +1,6 @@
 package io.lumen.storage;
 
-import java.util.concurrent.TimeUnit;
+import io.lumen.network.BusyWait;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * shards at once, and each shard sees them in the same order.
  */
 final class ShardTicket {
-  /** About the time of one shard's records. A sleep would take longer, and cost the waker too. */
-  private static final long MAX_SPIN_NANOS = TimeUnit.MICROSECONDS.toNanos(40);
-
   private final @Nullable ShardTicket previous;
   private volatile int passedShardCount;
 
@@ -37,9 +34,8 @@ final class ShardTicket {
   }
 
   private void waitUntilPassed(int shardCount) {
-    long endNanos = System.nanoTime() + MAX_SPIN_NANOS;
-    while (passedShardCount < shardCount && System.nanoTime() - endNanos < 0) {
-      Thread.onSpinWait();
+    if (BusyWait.tryWaitUntil(() -> passedShardCount >= shardCount)) {
+      return;
     }
     waiter = Thread.currentThread();
     while (passedShardCount < shardCount) {
