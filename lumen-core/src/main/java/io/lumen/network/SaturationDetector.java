@@ -19,10 +19,14 @@ public class SaturationDetector {
   /** The part above the threshold spans the gaps in the input of senders that wait for a commit. */
   private static final long CAPACITY_NANOS = 4 * THRESHOLD_NANOS;
 
+  /** Below this, the machine or the cgroup has no CPU time left for workers. */
+  private static final double MIN_CPU_SHARE = 0.7;
+
   private final LongSupplier clockNanos;
   private long levelNanos;
   private long updateNanos;
   private boolean isSleeping = true;
+  private boolean hasSpareCpus = true;
 
   public SaturationDetector(LongSupplier clockNanos) {
     this.clockNanos = clockNanos;
@@ -37,10 +41,15 @@ public class SaturationDetector {
     }
   }
 
+  /** Records the fraction of its runnable time in which the loop did not wait for this kernel. */
+  public void recordCpuShare(double cpuShare) {
+    hasSpareCpus = cpuShare >= MIN_CPU_SHARE;
+  }
+
   /** Returns whether the loop should use its workers in this turn. */
   public boolean isSaturated() {
     updateLevel();
-    return levelNanos > THRESHOLD_NANOS;
+    return levelNanos > THRESHOLD_NANOS && hasSpareCpus;
   }
 
   private void updateLevel() {

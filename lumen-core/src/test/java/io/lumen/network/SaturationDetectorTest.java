@@ -34,6 +34,14 @@ class SaturationDetectorTest {
   }
 
   @Test
+  void usesNoWorkersWhileTheLoopWaitsForACpu() {
+    detector.recordCpuShare(0.5);
+    assertThat(runTurns(100, 0, 1000)).isFalse();
+    detector.recordCpuShare(0.9);
+    assertThat(runTurns(1, 0, 1000)).isTrue();
+  }
+
+  @Test
   void reportsTheBacklogOfOneStallOnly() {
     assertThat(runTurns(1, 0, 1_000_000)).isTrue();
     assertThat(runTurns(1, 5000, 100)).isFalse();

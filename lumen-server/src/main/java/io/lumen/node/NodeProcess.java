@@ -64,6 +64,7 @@ public final class NodeProcess implements AutoCloseable {
       new StorageConfig(48 << 20, 2 << 20, true, 4 << 20, 2 << 20, 4 << 20, false);
 
   private final WorkerThreads workers;
+  private final SaturationDetector detector;
   private final EventLoop eventLoop;
   private final Scheduler scheduler;
   private final CompletableFuture<Optional<StopReason>> stopReason = new CompletableFuture<>();
@@ -75,7 +76,9 @@ public final class NodeProcess implements AutoCloseable {
   private Runnable credentialsReload = () -> {};
   private BooleanSupplier votingState = () -> false;
 
-  private NodeProcess(EventLoop eventLoop, WorkerThreads workers, boolean isScratch) {
+  private NodeProcess(
+      EventLoop eventLoop, WorkerThreads workers, SaturationDetector detector, boolean isScratch) {
+    this.detector = detector;
     this.eventLoop = eventLoop;
     this.workers = workers;
     this.isScratch = isScratch;
@@ -126,7 +129,7 @@ public final class NodeProcess implements AutoCloseable {
     ResourcePlan plan = planResources(config);
     var readers = new ReaderPool(workerCount, plan.getPhaseBytes());
     EventLoop eventLoop = NettyNetwork.startNodeEventLoop("lumen-event-loop", readers, detector);
-    var process = new NodeProcess(eventLoop, new WorkerThreads(workerCount), isScratch);
+    var process = new NodeProcess(eventLoop, new WorkerThreads(workerCount), detector, isScratch);
     try {
       process.open(config, plan, listener, dataDirectory);
     } catch (IOException | RuntimeException e) {
@@ -181,7 +184,12 @@ public final class NodeProcess implements AutoCloseable {
     ClientPorts ports = openPorts(node, plan, listeners, address, access);
     heartbeat.setReceiver(node.getMembership()::onDatagram);
     node.startGossip();
-    var loopLoad = ThreadLoadSampler.forCallingThread(node::recordEventLoopLoad);
+    var loopLoad =
+        ThreadLoadSampler.forCallingThread(
+            (utilization, cpuShare) -> {
+              node.recordEventLoopLoad(utilization, cpuShare);
+              detector.recordCpuShare(cpuShare);
+            });
     runOnEventLoop(
         () -> scheduler.repeat(CPU_SAMPLE_NANOS, () -> loopLoad.sampleLoad(scheduler.getNanos())));
     if (config.profile() == Profile.DEFAULT) {
