@@ -51,7 +51,8 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Of two values for one version, the value that two homes hold wins](decisions/majority-value.md): current
 - [Mutations without branches in protocol code](decisions/mutations.md): current
 - [Named tokens](decisions/named-tokens.md): current
-- [A saturated event loop forks its reads and its table writes](decisions/node-threads.md): current
+- [A saturated event loop forks its reads and its table writes](decisions/node-fork-join.md): superseded by node-threads
+- [Each thread of a saturated node processes the frames that it has read](decisions/node-threads.md): current
 - [A node reports its own pauses in surveys](decisions/pauses-in-surveys.md): current
 - [A power cut on one machine](decisions/power-cut-test.md): current
 - [Prometheus discovers its targets from any node](decisions/prometheus-target-discovery.md): current

@@ -1,99 +1,67 @@
-# A saturated event loop forks its reads and its table writes
+# Each thread of a saturated node processes the frames that it has read
 
-Status: current. The goal of 2.5 times the saturated rate is missed.
+Status: current. It replaces the [fork-join](node-fork-join.md). The goal of 2.5 times the saturated rate is missed; see the [measurements](../measurements/saturated-nodes-with-four-cpus.md).
 
 ## Problem
 
-A node of 358eb0c saturates with its event loop at 0.92 to 0.96 CPUs, whatever the machine has. More threads must not add packets or fsyncs,
-cost anything at a low load, or enter the simulator.
+The fork-join reached 1.2 to 1.5 times the rate of one thread, at 35 to 80% more CPU for each write. Inserts, lookups, cleaning and replies stayed on the event loop.
 
-## Method
+Profiles of one replica, in multiples of the cipher's time, which is the same work in both:
 
-A 32-vCPU EPYC VM whose other CPUs were busy with builds; TLS, 2 M meters of 200 bytes, the log on ext4 in memory.
+| | One thread | Fork-join |
+|---|--:|--:|
+| Selecting a shard's records from indexes that another core wrote | 0 | 5.2 |
+| Copies in Java, with the gathering of a shard's records | 2.9 | 5.0 |
+| BoringSSL's copies; the fork-join's go to memory that other cores have read | 0.9 | 2.4 |
+| All | 22 | 36 |
 
-    lumen-experiments/scripts/with_ram_disk lumen-experiments/scripts/measure_cores [--one-replica] LUMEN...
+So half of the extra cost came from handing records to another core.
 
-Without the option, `bench` has 8 CPUs and each of three nodes 4. With it, `ReplicaLoad.java` saturates one 4-CPU node with a coordinator's frames.
-The same build varied by 1.4 times between runs, so designs alternated every 250 ms in one process (`patches/node-thread-modes.patch`).
+## Design
 
-## Why 358eb0c varies
+While the loop is saturated, each poll is followed by a *phase* of about 2 ms in which it runs no protocol code (`ParallelInputHandler`).
 
-| Run | Writes/s | Event loop, CPUs | Its ns for each write |
-|---|--:|--:|--:|
-| 1 | 2.02 M | 0.95 | 470 |
-| 2, the same warm cluster | 2.37 M | 0.92 | 390 |
-| 3 | 1.94 M | 0.94 | 485 |
-| 4 | 1.49 M | 0.96 | 645 |
+1. The loop and its workers take sockets from a queue (`ReaderPool`). A thread reads, decrypts, validates and hashes up to 256 KiB: its *group*.
+2. It takes a ticket, and only then returns the sockets, so one connection can keep several threads busy and stay in order.
+3. It passes 8 or 16 shards of the table in ascending order, each after the previous ticket (`ShardTicket`), and runs the ordinary `RecordApplier` and lookup on them.
+   No record is copied for that, and inserts need no other path. The results and the log equal those of one thread (`ParallelAccessTest`).
+4. It copies its records to a reserved range of the open commit, and encodes its replies and exceptions.
+5. After the phase, the loop votes for all frames, and then delivers those that no thread took.
 
-The loop was saturated in every run, so the rate is one thread's speed, and no pacing or batching state limited it. That speed varied with no steal time,
-and so did a one-replica run's, which has no client logic. The probable cause is other work on the same physical cores and caches; the VM hides
-its topology, so that is not proven. A run at 1.2 M was not reproduced.
+The loop begins a phase by cleaning the log, with the first ticket, and by encrypting the previous turn's replies, while the workers read.
 
-## Designs
+A frame is left to the loop if it has a tombstone, a future time or a stale epoch, is above 512 KiB, or if the node has a seal or may lack the capacity.
+Later frames of its connection then follow it there. Only replies, probes, metrics and forwarded requests may be overtaken.
 
-| One replica with 4 CPUs | Writes/s | Ratio | CPU for each write, ns |
-|---|--:|--:|--:|
-| One thread | 1.46 M | 1 | 768 |
-| Socket threads: reading, TLS, validation and hashing | 1.96 M | 1.34 | 840 |
-| The same, and a fork-join of the table writes | **2.65 M** | **1.81** | 1,002 |
-
-With 2 CPUs, the three gave 1.61, 1.94 and 2.13 M, at 733, 766 and 818 ns. Two earlier versions of the last gave 1.79 and 1.59 times in such runs, and socket threads without the hashing 1.05.
-
-- **Socket threads alone** leave the loop with the table, and make it slower: every record now comes from another core's cache.
-  Copying a record's 245 bytes from another CPU took 18 ns, and overwriting them 35 to 80 ns, against 8 and 10 ns between the nearest CPUs.
-- **Loops that own partitions** were prototyped as three single-threaded nodes on each set of 4 CPUs (`--nodes-per-machine 3`): 1.40 M writes/s at 142,000 for each
-  CPU-second, when 358eb0c had 1.49 M at 440,000. It was one run, with more steal time and nine busy compilers, so it is a lower bound. Each loop has its own
-  packets and commits; sharing those would need the same hand-off between cores as the chosen design, and one router and control plane for each loop.
-- **Fork-join** won. Connections, commits and all protocol state stay on the loop, so nothing is handed over at a low load.
-
-## The chosen design
-
-`SaturationDetector` enables it while the loop's thread is above 0.85 CPUs, or the loop and its workers above 1.15. One turn is then:
-
-1. Join the previous reads, poll, and deliver their frames. `REPLICATE` frames are retained in a `WriteGroup`; reads are answered.
-2. Fork: `ShardWriter`s overwrite stored keys by partition, and append them to the open commit with their own checksums.
-3. Workers go on to read, decrypt and index the readable sockets (`ReadAheadHandler`). Meanwhile the loop applies the other records, cleans and replies.
-
-A key with one deferred record defers its later ones, so results equal those of one thread (`ParallelApplierTest`). A run with a seal, a future time,
-a stale epoch or too little capacity takes the single path. A read may overtake the writes of its turn, as it could already overtake waiting writes.
+`SaturationDetector` is a leaky bucket over elapsed time: workers start above 83% busy time, or 6 ms behind. The previous one used CPU time. In a fleet that lost 5 to 60% of its CPUs to steal,
+saturated loops showed only 0.45 to 0.8 CPUs, and it never fired.
 
 ## Each change's own gain
 
-One replica, from the alternating runs:
+A shared Xeon VM, `measure_cores --one-replica`, 4 CPUs. Runs of one build vary by about 10%, and each figure is one run unless it says otherwise.
 
-| Change | Writes/s |
-|---|--:|
-| Prefetch a shard's records before copying them | +9% |
-| Start the reads after the table fork, not before the delivery | +6%; +15% once they also index |
-| Four shards for each thread instead of two; eight | +3%; -3% |
-| Reads of up to 1 MiB instead of 512 KiB; 4 MiB instead of 1 MiB | +5%; -7%. The limit is 1 MiB. |
-| Two reused arenas instead of Netty's pool | Removed 7% of the loop's profile: zeroing new chunks |
-| Index during the delivery, not in a fork of its own | +7%; replaced by the next |
-| Index on the worker that decrypts, not on the loop | +23% |
-| Prefetch a frame before indexing it | -1%; removed |
-| Workers spin for 0.2 ms; the join spins | -4% and +5% in two runs; -3%. Not kept. |
+| Change | Result |
+|---|---|
+| 358eb0c; the fork-join | 1.64 M writes/s at 678 ns; 2.88 M at 878 ns |
+| Phases, with cleaning after them | 2.53 M at 968 ns: cleaning took 27% of the time, with all workers asleep |
+| Cleaning during the first reads, groups that shrink towards the deadline, and the [faster table](replica-write-cost.md) | 3.81 M at 764 ns; not separated |
+| Groups of 128 KiB; 512 KiB | 3.59 M; 3% fewer bytes/s than 256 KiB |
+| Phases of 4 ms | 3.04 M: they exceeded the admitted bytes, and the rest went to the loop. A phase now ends there. |
+| A thread that others wait for yields for 1 ms before it sleeps (`BusyWait`) | +5 to 6% in three samples, for 10 to 13% more CPU per write; alternating every 200 ms |
+| The first 8 s of filling a table of 20 M keys | 1.77 M at 1,493 ns, against 0.89 M at 2,198 ns for the fork-join |
+| Workers from 75% busy time or 4 ms | 10 to 30% more CPU at 1 to 1.6 M writes/s on nodes with 2 CPUs, with no more throughput; raised to 83% and 6 ms |
+| No workers while the loop waits for a CPU for over 30% of its time | Three nodes and `bench` on 4 CPUs: 1.08 M, against 0.97 M without the rule and 1.13 M without workers |
 
-## End to end
+## What stands in the way
 
-Before indexing moved to the reading worker; two pairs of runs, and the second had a profiler attached to the new build.
-
-| | 358eb0c | Fork-join |
-|---|--:|--:|
-| Saturated writes/s | 1.94 M; 1.49 M | 2.40 M; 1.70 M |
-| Then 830,000 writes/s, for each server CPU-second | 353,000 | 458,000, with no worker active |
-
-That is 1.24 and 1.14 times, far less than one replica gains. About 12 of the 20 reserved CPUs were busy, and a write's CPU time rose by 1.65 and 2 times, against 1.3 to 1.5 for one replica.
-A quiet machine was not available.
-
-## What limits it
-
-The loop's profile under `bench`: its share of the table fork 31%, lookups and their replies 22%, indexing 10% (since moved), cleaning 7%, and wake-ups and the other records 6%.
-Workers are under half busy. The next steps are lookups and cleaning inside the fork, and encrypting replies on workers. New keys are still inserted by the loop, and RESP and HTTP use no worker.
-
-On one thread, decryption takes 16.5% of a saturated loop, of which 3.5% is BoringSSL's copy, and reassembling frames 2%. No change of the input path was worth more than that, so none was made.
+- **Cleaning holds all shards.** With uniformly random keys it takes about 0.3 of the loop, of which the first reads hide a third, and threads wait for 0.7 s in each second. A lock for each sub-table would hide twice as much.
+- **A phase ends with a barrier,** and tickets are a queue, so one preempted thread stalls all. With much steal time, three nodes fell below one thread's rate on a quiet host.
+- **Forwarded requests, RESP, HTTP and repair** run on the loop only. Workers just decrypt their peer frames, and the loop's sends overlap with a phase.
+- **TLS input** is 12 to 14% of a node: 4 to 4.5% cipher, 4 to 6% BoringSSL's two copies, and the rest calls for each 16 KiB record. Netty's engine exposes neither its BIO nor a read
+  of several records, and removing the copies needs a record layer of our own. It is unchanged.
 
 ## Wrong guesses
 
-- Socket threads were expected to give about 1.6 times, by their share of the profile. Moving the data between cores takes much of that back.
-- The first detector stopped the workers below 0.4 CPUs of the loop. Small groups keep the loop busier than that, so one burst could have left them on at a moderate load.
-- Rewriting `ReplicaWriter` lost the check of future writer times, which no test covered. `ThreadedNodeTest` now does.
+- The loop's serial part was taken for the limit of `bench`. After it was removed, the rate rose by only 8%: the sockets were empty after 0.7 ms, and the limit was the window.
+- Keeping two stages, with each thread applying what it had read one turn earlier, was rejected by arithmetic: three times the input passes through the L2 cache in between.
+- Locks that are taken in any order would avoid the wait of a small group behind a large one, but lose the single order that the tests compare with. They were not built.
