@@ -10,8 +10,9 @@ package io.lumen.network;
  */
 public interface ParallelStage {
   /**
-   * Runs on the event loop, and returns how many bytes of frames the stage can take. The thread
-   * indexes of this phase are below {@code threadCount}.
+   * Runs on the event loop, and returns how many bytes of frames the stage can take. If that is 0,
+   * the threads still decrypt input for the event loop. The thread indexes of this phase are below
+   * {@code threadCount}.
    */
   int startPhase(int threadCount);
 

@@ -68,7 +68,7 @@ public final class ReaderPool {
     }
     // The frames that the previous phase has read in part take some of the stage's capacity.
     int stageBytes = stage.startPhase(threadCount) / 8 * 7;
-    int phaseBytes = Math.min(Math.max(stageBytes, GROUP_BYTES), maxPhaseBytes);
+    int phaseBytes = stageBytes == 0 ? maxPhaseBytes : Math.min(stageBytes, maxPhaseBytes);
     long expectedBytes = inputs.stream().mapToLong(SocketInput::getPreviousPhaseBytes).sum();
     int workerCount = (int) Math.min(inputs.size(), expectedBytes / MIN_BYTES_PER_THREAD);
     synchronized (this) {

@@ -188,7 +188,8 @@ public final class NodeProcess implements AutoCloseable {
         ThreadLoadSampler.forCallingThread(
             (utilization, cpuShare) -> {
               node.recordEventLoopLoad(utilization, cpuShare);
-              detector.recordCpuShare(cpuShare);
+              // A warm-up always lacks CPUs, but must get the code of the workers compiled.
+              detector.recordCpuShare(isScratch ? 1 : cpuShare);
             });
     runOnEventLoop(
         () -> scheduler.repeat(CPU_SAMPLE_NANOS, () -> loopLoad.sampleLoad(scheduler.getNanos())));
