@@ -67,7 +67,7 @@ The same load and CPUs as above, on a busier machine. Each row is one run, with 
 | The same | 31.0, and 13.1 once scheduled | 14.5 | 1.1 of the lower |
 
 - **The backlog** (`SpaceBacklog`) logs a displaced record at once, and queues it in chunks. A timer inserts 32 KiB each millisecond. A page waits until it is empty, and the cleaner inserts what it would overtake.
-  Late writes are still inserted at once, because only the table can tell whether to log them. So a crash before the insertion can leave a home with a later `SUPERSEDED` value of the same version.
+  Late writes are still inserted at once, because only the table can tell whether to log them. At first, a crash before the insertion could then leave a home with a later `SUPERSEDED` value of the same version, because a replay kept the last one. The log now marks such records as a merge, which replaces no other value.
 - **The AOT training** takes a cut-off under load, so the profiles have those branches: the JVM's log then showed no deoptimization of the rule at T. The backlog's gain without it was not measured.
 - **The prefill lost** (`lumen-experiments/patches/cutoff-prefill.patch`, on b384c8b7). It copied the live records in position order before T, so that the rule would only overwrite. That order saved
   nothing (0.5 µs with the scan), and in 21 s most copies were the very version that was later displaced. Such duplicates take the general path: 0.7 µs.

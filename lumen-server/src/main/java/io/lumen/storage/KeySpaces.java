@@ -126,7 +126,7 @@ public final class KeySpaces {
       int start = log.getOpenBuffer().getPayloadBytes();
       new RecordApplier(tables.getOrCreateSpace(spaceId).table, log, _ -> {})
           .applyBatch(batch, KEEP_RECEIVE_TIME, ConflictRule.PREFER_STORED, results);
-      tables.addRun(spaceId, start, log.getOpenBuffer().getPayloadBytes());
+      tables.addRun(spaceId, start, log.getOpenBuffer().getPayloadBytes(), true);
     }
     cleaner.onRecordsAppended();
   }

@@ -346,7 +346,7 @@ final class LogCleaner {
     }
     int start = log.getOpenBuffer().getPayloadBytes();
     log.getOpenBuffer().append(buffer, offset, size);
-    tables.addRun(spaceId, start, start + size);
+    tables.addRun(spaceId, start, start + size, false);
     lastCopiedCommit =
         Math.max(lastCopiedCommit, Entries.getRequiredCommit(entry, log.getOpenCommit()));
     subTable.setEntry(slot, Entries.markCopied(entry, log.getOpenCommit()));

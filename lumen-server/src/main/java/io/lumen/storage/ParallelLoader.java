@@ -28,7 +28,8 @@ final class ParallelLoader implements RecordLoader {
   private static final int MAX_SHARD_COUNT = 16;
 
   /** Up to {@link RecordBatch#MAX_RECORDS} records of one commit and table. */
-  record Run(RecordTable table, long commit, RecordBatch batch, int start, int end) {}
+  record Run(
+      RecordTable table, long commit, boolean isMerge, RecordBatch batch, int start, int end) {}
 
   /** Copies of consecutive runs. */
   private static final class Group {
@@ -40,14 +41,20 @@ final class ParallelLoader implements RecordLoader {
       return runs.isEmpty() ? 0 : runs.getLast().end();
     }
 
-    void addRun(RecordTable table, long commit, ByteBuffer records, int offset, int length) {
+    void addRun(
+        RecordTable table,
+        long commit,
+        boolean isMerge,
+        ByteBuffer records,
+        int offset,
+        int length) {
       int start = getByteCount();
       buffer = Memory.MAPPED.ensureCapacity(buffer, start + length, start);
       buffer.put(start, records, offset, length);
       if (batches.size() == runs.size()) {
         batches.add(new NativeRecordBatch());
       }
-      runs.add(new Run(table, commit, batches.get(runs.size()), start, start + length));
+      runs.add(new Run(table, commit, isMerge, batches.get(runs.size()), start, start + length));
     }
 
     void indexRun(int index) {
@@ -86,10 +93,10 @@ final class ParallelLoader implements RecordLoader {
   }
 
   @Override
-  public void loadRecords(RecordTable table, ByteBuffer records, long commit) {
+  public void loadRecords(RecordTable table, ByteBuffer records, long commit, boolean isMerge) {
     for (int offset = 0; offset < records.limit(); ) {
       int end = parser.wrapPrefix(records, offset, records.limit(), 0);
-      openGroup.addRun(table, commit, records, offset, end - offset);
+      openGroup.addRun(table, commit, isMerge, records, offset, end - offset);
       offset = end;
       if (openGroup.getByteCount() >= MAX_GROUP_BYTES || openGroup.runs.size() == MAX_GROUP_RUNS) {
         startGroup();

@@ -315,13 +315,14 @@ final class RecordTable {
 
   /**
    * Stores the logged record {@code i} unless its key has a higher version. That is so only if
-   * release 0.2.0 or earlier dropped its partition in between.
+   * release 0.2.0 or earlier dropped its partition in between, or see {@link SpaceChange#isMerge}.
    */
-  void replayRecord(RecordBatch batch, int i, long commit) {
+  void replayRecord(RecordBatch batch, int i, long commit, boolean isMerge) {
     SubTable subTable = getOrCreateSubTable(batch, i);
     int slot = findSlot(subTable, batch, i);
     long entry = subTable.getEntry(slot);
-    if (entry == Entries.NONE || compareIgnoringValues(batch, i, entry) >= 0) {
+    int order = entry == Entries.NONE ? 1 : compareIgnoringValues(batch, i, entry);
+    if (order > 0 || (order == 0 && (!isMerge || isDuplicate(batch, i, entry)))) {
       storeInSlot(batch, i, subTable, slot, commit, KEEP_RECEIVE_TIME);
     }
   }

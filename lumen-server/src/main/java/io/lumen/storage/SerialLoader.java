@@ -22,20 +22,20 @@ final class SerialLoader implements RecordLoader {
   }
 
   @Override
-  public void loadRecords(RecordTable table, ByteBuffer records, long commit) {
+  public void loadRecords(RecordTable table, ByteBuffer records, long commit, boolean isMerge) {
     for (int offset = 0; offset < records.limit(); ) {
       offset = batch.wrapPrefix(records, offset, records.limit(), 0);
-      storeBatch(table, commit);
+      storeBatch(table, commit, isMerge);
     }
     compaction.run();
   }
 
-  private void storeBatch(RecordTable table, long commit) {
+  private void storeBatch(RecordTable table, long commit, boolean isMerge) {
     for (int i = table.overwrite(batch, 0, commit, KEEP_RECEIVE_TIME, null);
         i < batch.getCount();
         i = table.overwrite(batch, i + 1, commit, KEEP_RECEIVE_TIME, null)) {
       if (isLoaded.test(batch.getPartition(i))) {
-        table.replayRecord(batch, i, commit);
+        table.replayRecord(batch, i, commit, isMerge);
       }
     }
   }

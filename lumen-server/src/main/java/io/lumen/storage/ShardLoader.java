@@ -23,7 +23,7 @@ final class ShardLoader {
   private final ChunkCache chunks;
   private final IdentityHashMap<RecordTable, RecordTable> viewsByTable = new IdentityHashMap<>();
   private final GatheredBatch gatheredBatch = new GatheredBatch();
-  private final long[] gatheredCommits = new long[FastPath.KEY_COUNT];
+  private final int[] gatheredRunIndexes = new int[FastPath.KEY_COUNT];
   private final Prefetcher prefetcher = new Prefetcher(FastPath.KEY_COUNT);
   private final int[] selectedIndexes = new int[RecordBatch.MAX_RECORDS];
   private final int[] partitionStarts = new int[Partitions.COUNT + 1];
@@ -42,10 +42,11 @@ final class ShardLoader {
     RecordTable view = viewsByTable.computeIfAbsent(table, _ -> table.createView(chunks));
     int recordCount = sortRecords(runs);
     for (int start = 0; start < recordCount; ) {
-      start = gatherRecords(runs, buffer, start, Math.min(start + FastPath.KEY_COUNT, recordCount));
+      start = gatherRecords(buffer, start, Math.min(start + FastPath.KEY_COUNT, recordCount));
       view.prefetchEntries(gatheredBatch);
       for (int index = 0; index < gatheredBatch.getCount(); index++) {
-        view.replayRecord(gatheredBatch, index, gatheredCommits[index]);
+        Run run = runs.get(gatheredRunIndexes[index]);
+        view.replayRecord(gatheredBatch, index, run.commit(), run.isMerge());
       }
     }
   }
@@ -93,7 +94,7 @@ final class ShardLoader {
   }
 
   /** Copies a prefix of the sorted records {@code [start, end)}, and returns the prefix's end. */
-  private int gatherRecords(List<Run> runs, ByteBuffer buffer, int start, int end) {
+  private int gatherRecords(ByteBuffer buffer, int start, int end) {
     prefetchRecords(buffer, start, end);
     int next = start;
     for (; next < end && !gatheredBatch.isFull(); next++) {
@@ -102,7 +103,7 @@ final class ShardLoader {
       int size = Records.getSize(buffer, offset);
       int index =
           gatheredBatch.addRecord(buffer, offset, size, (char) location, sortedWords[2 * next]);
-      gatheredCommits[index] = runs.get((char) (location >>> RUN_SHIFT)).commit();
+      gatheredRunIndexes[index] = (char) (location >>> RUN_SHIFT);
     }
     gatheredBatch.indexRecords();
     return next;

@@ -98,7 +98,7 @@ final class SpaceBacklog {
   private void logRecords(int spaceId, ByteBuffer records, int offset, int length, CommitLog log) {
     int start = log.getOpenBuffer().getPayloadBytes();
     log.getOpenBuffer().append(records, offset, length);
-    tables.addRun(spaceId, start, start + length);
+    tables.addRun(spaceId, start, start + length, false);
   }
 
   private Chunk getOpenChunk(int spaceId, int minFreeBytes, CommitLog log) {
@@ -147,7 +147,7 @@ final class SpaceBacklog {
       if (order > 0) {
         table.store(batch, index, chunk.commit, KEEP_RECEIVE_TIME);
       } else if (order == 0 && !table.isDuplicate(batch, index, entry)) {
-        // The stored copy may be later in the log, and a replay keeps the last one.
+        // The stored copy is later in the log, and would outlive this one there.
         table.store(batch, index, log.getOpenCommit(), KEEP_RECEIVE_TIME);
         logRecords(
             chunk.spaceId, batch.getBuffer(), batch.getOffset(index), batch.getSize(index), log);

@@ -9,8 +9,11 @@ import java.util.List;
 /**
  * One change of a {@link KeySpace} in a commit: it stores the commit's records at the offsets
  * {@code [start, end)}, and then drops partitions. All other records of a commit are live ones.
+ *
+ * @param isMerge whether a stored value of the same version stays. It can have been in the {@link
+ *     SpaceBacklog} when these records were logged.
  */
-record SpaceChange(int spaceId, int start, int end, BitSet droppedPartitions) {
+record SpaceChange(int spaceId, int start, int end, boolean isMerge, BitSet droppedPartitions) {
   private static final String METADATA_KEY = "space-changes";
 
   /** Returns the changes of {@code commit}, in order. Its metadata must be replayed. */
@@ -27,6 +30,7 @@ record SpaceChange(int spaceId, int start, int end, BitSet droppedPartitions) {
                 source.getInt(),
                 source.getInt(),
                 source.getInt(),
+                source.getBoolean(),
                 BitSet.valueOf(source.getBytes())));
       }
     }
@@ -37,7 +41,10 @@ record SpaceChange(int spaceId, int start, int end, BitSet droppedPartitions) {
   static void writeChanges(MetadataTable metadata, long commit, List<SpaceChange> changes) {
     var sink = new ByteSink().putLong(commit);
     for (SpaceChange change : changes) {
-      sink.putInt(change.spaceId).putInt(change.start).putInt(change.end);
+      sink.putInt(change.spaceId)
+          .putInt(change.start)
+          .putInt(change.end)
+          .putBoolean(change.isMerge);
       sink.putBytes(change.droppedPartitions.toByteArray());
     }
     metadata.put(METADATA_KEY, sink.toArray());

@@ -28,6 +28,7 @@ final class SpaceTables {
 
   private int runStart;
   private int runEnd;
+  private boolean isRunMerge;
 
   SpaceTables(RecordTable liveTable, SlabAllocator allocator) {
     this.liveTable = liveTable;
@@ -80,14 +81,15 @@ final class SpaceTables {
   }
 
   /** Declares that the open commit's records at the offsets {@code [start, end)} are a space's. */
-  void addRun(int spaceId, int start, int end) {
+  void addRun(int spaceId, int start, int end, boolean isMerge) {
     if (spaceId == LIVE_ID || start == end) {
       return;
     }
-    if (spaceId != runSpaceId || start != runEnd) {
+    if (spaceId != runSpaceId || start != runEnd || isMerge != isRunMerge) {
       finishRun();
       runSpaceId = spaceId;
       runStart = start;
+      isRunMerge = isMerge;
     }
     runEnd = end;
   }
@@ -95,7 +97,8 @@ final class SpaceTables {
   /** Keeps the next records out of the current run, as a drop between them requires. */
   void finishRun() {
     if (runSpaceId != LIVE_ID) {
-      uncommittedChanges.add(new SpaceChange(runSpaceId, runStart, runEnd, new BitSet()));
+      uncommittedChanges.add(
+          new SpaceChange(runSpaceId, runStart, runEnd, isRunMerge, new BitSet()));
       runSpaceId = LIVE_ID;
     }
   }
@@ -112,7 +115,7 @@ final class SpaceTables {
     }
     if (!dropped.isEmpty()) {
       finishRun();
-      uncommittedChanges.add(new SpaceChange(spaceId, offset, offset, dropped));
+      uncommittedChanges.add(new SpaceChange(spaceId, offset, offset, false, dropped));
     }
     return !dropped.isEmpty();
   }
@@ -154,7 +157,10 @@ final class SpaceTables {
     if (change.start() < change.end()) {
       ByteBuffer records = payload.slice(change.start(), change.end() - change.start());
       loader.loadRecords(
-          getOrCreateSpace(change.spaceId()).table, records.order(payload.order()), commit);
+          getOrCreateSpace(change.spaceId()).table,
+          records.order(payload.order()),
+          commit,
+          change.isMerge());
     }
     if (!change.droppedPartitions().isEmpty()) {
       loader.flush();

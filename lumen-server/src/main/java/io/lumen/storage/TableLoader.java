@@ -67,9 +67,9 @@ final class TableLoader {
     ByteBuffer records = payload.slice(from, to - from).order(payload.order());
     if (header.formatVersion() == Format1.VERSION) {
       Format1.convertRecords(
-          records, converted -> loader.loadRecords(table, converted, header.commit()));
+          records, converted -> loader.loadRecords(table, converted, header.commit(), false));
     } else {
-      loader.loadRecords(table, records, header.commit());
+      loader.loadRecords(table, records, header.commit(), false);
     }
   }
 }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Key spaces share the log with the live records, and never mix with them. */
 class KeySpacesTest {
@@ -88,8 +90,9 @@ class KeySpacesTest {
     assertThat(readSpace(harness, 1)).hasSameSizeAs(expected).isEqualTo(expected);
   }
 
-  @Test
-  void keepsAnAppendedValueThatAnotherOneOvertakes() {
+  @ParameterizedTest(name = "isInsertedBeforeTheCrash={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsAnAppendedValueThatAnotherOneOvertakes(boolean isInsertedBeforeTheCrash) {
     var harness = new StoreHarness(1);
     Version first = TestRecords.createVersion("key", 1, "first".getBytes(UTF_8));
     Version second = TestRecords.createVersion("key", 1, "second".getBytes(UTF_8));
@@ -97,7 +100,9 @@ class KeySpacesTest {
     spaces.appendRecords(1, toBuffer(TestRecords.createBatch(List.of(first))));
     spaces.mergeRecords(1, toBuffer(TestRecords.createBatch(List.of(second))));
 
-    assertThat(spaces.insertAppendedRecords()).isTrue();
+    if (isInsertedBeforeTheCrash) {
+      assertThat(spaces.insertAppendedRecords()).isTrue();
+    }
     harness.commit();
     harness.crashAndReopen();
 
