@@ -375,8 +375,9 @@ public final class HomeGroup {
     if (reply != null && reply.status() == Status.OK) {
       ProbeReply state = ProbeReply.decode(reply.body());
       peer.capacity = state.getCapacity();
+      // A home that lacks CPU is late also without a backlog on this connection.
       peer.isPathCongested =
-          !state.hasInputBacklog() && nowNanos - peer.probeNanos > PROBE_ROUND_NANOS;
+          !state.hasInputBacklog() && !peer.link.isPaced() && nowNanos - peer.probeNanos > PROBE_ROUND_NANOS;
     }
     peer.isProbing = false;
     boolean wasVoting = peer.isVoting();
