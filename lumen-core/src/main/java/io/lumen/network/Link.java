@@ -201,7 +201,7 @@ public final class Link {
     return isEstablished() ? session : null;
   }
 
-  long getLastReceiveNanos() {
+  public long getLastReceiveNanos() {
     return lastReceiveNanos;
   }
 

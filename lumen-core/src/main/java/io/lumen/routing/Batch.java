@@ -292,14 +292,29 @@ abstract class Batch extends Operation {
     final void deliverFailure(int frameIndex, Outcome outcome) {
       if (outcome == Outcome.TIMEOUT) {
         forwardedResult = Round.Result.INDETERMINATE;
-      } else if (outcome == Outcome.OVERLOADED && !hasOtherOpenAttempt()) {
+      } else if (outcome == Outcome.OVERLOADED && !hasOtherOpenAttempt() && !mayRetryRefusal()) {
         finishSlot(getSlot(frameIndex), mayOtherAttemptHaveApplied() ? Outcome.TIMEOUT : outcome);
       } else if (outcome == Outcome.OVERLOADED && forwardedResult != Round.Result.INDETERMINATE) {
-        // The other attempt may still succeed, or make the refusal certain.
+        // Another attempt may still succeed, or make the refusal certain.
         forwardedResult = Round.Result.OVERLOADED;
       } else if (forwardedResult == Round.Result.COMPLETE) {
         forwardedResult = Round.Result.REJECTED;
       }
+    }
+
+    /**
+     * Returns whether the first coordinator has refused after a wait, and left time for another.
+     * Its own uplink may then be the limit. Full homes refuse sooner, and overloaded ones later.
+     */
+    private boolean mayRetryRefusal() {
+      if (kind.isRelayed()
+          || getTriedMask() != route.getHomeMask()
+          || !(route instanceof Route.Forwarded forwarded)) {
+        return false;
+      }
+      long nowNanos = destination.homes().getLink(forwarded.homeIndex()).getLastReceiveNanos();
+      return nowNanos - sendNanos > STALL_NANOS / 2
+          && nowNanos - startNanos < LatencyEstimator.getMaxWaitNanos(getTimeoutNanos());
     }
 
     @Override
