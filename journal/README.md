@@ -47,6 +47,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The Kafka sink's flow control](decisions/kafka-sink.md): current
 - [Lasting faults in the random mix](decisions/lasting-faults.md): current
 - [Delete, reset and silent keys](decisions/life-cycle.md): superseded by versions
+- [Links by the number of clients](decisions/link-plan.md): current
 - [Commits and wake-ups at the fleet's load](decisions/low-load-batching.md): current
 - [Of two values for one version, the value that two homes hold wins](decisions/majority-value.md): current
 - [Mutations without branches in protocol code](decisions/mutations.md): current

@@ -1,6 +1,6 @@
 # Relays for every sender
 
-Status: current. Relays are off by default, until the [comparison on 300 machines](#the-comparison-with-paced-forwarding) decides.
+Status: current. Relays won the [comparison on 300 machines](#the-comparison-with-paced-forwarding), and [a rule](#the-rule) selects them.
 
 ## Problem
 
@@ -131,7 +131,7 @@ The price, by reading: one slow set that gets over 30 MB/s from a client can blo
 
 ## The comparison with paced forwarding
 
-Relays caused [most errors of many small nodes with one client](router.md#small-nodes-on-one-machine), so `minRelaySetCount` now turns them off. One machine
+Relays caused [most errors of many small nodes with one client](router.md#small-nodes-on-one-machine), so they were turned off. One machine
 could not tell whether they win with hundreds of clients: on 75 small TLS nodes and 7 CPUs, 100 new clients in one JVM overloaded it
 with 20,000 writes/s in every variant. From second 15 to 27:
 
@@ -184,6 +184,15 @@ To repeat it, copy the unpacked build and the credentials to each machine. The n
 
 The first phase also warms the nodes, so compare the later ones.
 
-If relays win, a sender should use them only while its coordinators have many senders, or the first case returns. If they lose, delete `Relays`, `RelayGrid`,
-`PathPolicy.Path.RELAYED`, the two relayed `OperationKind`s, `OperationState.BYPASSING` and `Dispatcher.tryKeepRelay`. `Request.Origin.RELAYED` and
-`PartialReplies` serve the senders of 0.3.0, and stay.
+## The rule
+
+A sparse client relays once the node that it polls has reported 12 clients, and for the rest of its life. A node with the default profile always may.
+
+| Option | Verdict |
+|---|---|
+| The sender's rate for each set | It cannot separate the two measured cases: one client of 1,000 small nodes has 162 records/s, and each of 200 clients of the fleet 135. |
+| The granted send interval | A node's co-replicas count as senders, so a small node grants one to a lone client too. A new client has none yet. |
+| The cluster's clients, summed by gossip | Exact, but a new field that changes often. Not built. |
+| **The polled node's clients** | Shipped. Behind one name for all nodes, clients forward until a node has 12, so the first 36 open all their links. |
+
+A client that may relay now needs 80% of its traffic on few sets to begin on the direct path, not 60%. Both paths stay, so the router did not shrink.

@@ -99,3 +99,12 @@ With four nodes on each machine, 8 CPUs were too few: seconds with no fault had 
 
 For its first 2 s, a lasting slowdown is the same execution as a short one. `BlockedProducerTest` requires that the short one is refused nothing, and
 `OpenBugsTest.slowReplicaSetBlocksProducer` that the producer continues within 1 s. With bounded memory and one producer thread, no rule does both.
+
+## Two defects that single seeds showed
+
+Both appeared when the [links changed](link-plan.md) the order of events.
+
+- **One of eight clients got 71% of its share** of CPU-bound nodes, in 1 of 6 seeds before that change and 2 of 6 after it. It took its late probes for a congested uplink, and forwarded.
+  The probe of a home that paces its senders no longer counts: 0 of 10 seeds. This may be the client that got every refusal on real machines; that is not shown.
+- **A coordinator behind a slow rack uplink refused writes** after 1.2 s, and the sender took that as the homes' answer, in 2 of 30 seeds of `SlowRelayTest`. A first refusal
+  that took over 500 ms is now sent to another home, within three quarters of the timeout and the resend budget. With half of the timeout, 1 of 30 seeds still failed.

@@ -377,7 +377,9 @@ public final class HomeGroup {
       peer.capacity = state.getCapacity();
       // A home that lacks CPU is late also without a backlog on this connection.
       peer.isPathCongested =
-          !state.hasInputBacklog() && !peer.link.isPaced() && nowNanos - peer.probeNanos > PROBE_ROUND_NANOS;
+          !state.hasInputBacklog()
+              && !peer.link.isPaced()
+              && nowNanos - peer.probeNanos > PROBE_ROUND_NANOS;
     }
     peer.isProbing = false;
     boolean wasVoting = peer.isVoting();

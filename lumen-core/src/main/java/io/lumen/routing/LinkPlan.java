@@ -11,7 +11,7 @@ import java.util.Objects;
 
 /**
  * Decides when a sender connects to all homes of a replica set. Until then it forwards through one
- * of them, the first home. See journal/decisions/send-interval.md.
+ * of them, the first home. See journal/decisions/link-plan.md.
  *
  * <p>A handshake costs a node as much CPU as a thousand records. So the senders of a node with many
  * clients open their further links one after another, and only while it has spare CPU, or once it

@@ -1,0 +1,59 @@
+# Links by the number of clients
+
+Status: current.
+
+## Problem
+
+200 new clients on three nodes with a tenth of a CPU got half of their goodput (`races/many-clients-cpu-bound-nodes.py`). The threads' CPU times and the
+kernel's connection counts showed 600 handshakes at once, beside 200 connections to the first seed that only polled. Under the quota a handshake took 2.8 ms on its thread, and
+about 2 ms more in the compiler, the audit log and the event loop. So 200 are 10 s of a node's CPU, and no order or timeout helps: the number must fall.
+
+A profile of that thread (72 samples) had 12% in the key exchange, 7% in certificate compression and 3% in the signature, which is all that session
+resumption would save a node. The rest is spread over Netty, the kernel and the challenge. So cheaper handshakes were not built.
+
+## Design
+
+- Each reply that needs no credit reports the node's **number of clients**, in the unused field of the credit. Polls keep it current.
+- The **connection to the seed becomes the first link**, if the seed's address is its member's. Any other may be a load balancer, and gains nothing.
+  Seeds are asked in random order, and from 12 clients on the polls move to a link of the router.
+- From 12 TLS clients on, a `LinkPlan` forwards through one home. It opens the other links once that home has had spare CPU for 2 s and up to 50 ms for
+  each client, or fails, or is silent for four of its send intervals. A standing queue opens them after 100 to 200 intervals, or at once if other sets flow.
+- From 12 clients on, sparse clients of 25 or more replica sets use [relays](relays.md#the-rule), and TLS clients open no spare link before a request is late.
+
+## Each step
+
+One run each of a shortened script, which judges seconds 10 to 30, or to 20 where marked. All but the first were on shared CPUs, at load averages of 20 to 50.
+Goodput above 100% is the backlog of the first seconds.
+
+| Variant | Write goodput | Failures from second 10; in all |
+|---|---|---|
+| 6d7011b8, on reserved CPUs; with a profiler on one node | 58%; 41% | 158,172; 231,021 and 175,289; 277,086 |
+| The seed's link, and further links after a delay from the handshake's count | 52% | 141,640; 247,927 |
+| Never a further link (the limit) | 95% | 51,492; 78,140 |
+| No further link while the home paces its senders | 96%, but 22% of the reads; 74% to second 20 | 59,432; 104,248 |
+| Also the keepalive on time, to second 20 | 74% | 43,358; 136,308 |
+| **Also a coordinator's weight, and merged frames** | **110%** | **0**; 2,650 |
+| As shipped, with the count from the polls | 89% | 76,263; 151,674 |
+
+Printing the coordinator's queues showed the two defects of the sixth row, which were not measured apart:
+
+- Half of a credit pool is divided equally among connections. So a coordinator with 60 clients got the share of one direct client: 2 KiB for reads.
+  It now counts as the node's own number of forwarding writers. Counting forwarded reads too failed `OverloadTest.writingClientsStillRead` in 8 of 8 seeds,
+  because direct clients forward their disputed reads.
+- A frame joined only the last batch, and only with a similar deadline. Those of different senders alternate, so a coordinator sent frames of 100 bytes.
+
+## What failed, and what it costs
+
+- **Deferral for every client.** The simulator's handshakes are free. There, 200 clients that forward through one seed failed 7 cases of `FairShareTest`, two of
+  `ManyClientsOverloadTest`, and both tests of a pause of all nodes, in a build that also had the next defect. A coordinator needs twice a replica's CPU. So only TLS clients defer,
+  and **those that begin on saturated nodes pay that price** until their links open, up to 100 s later. Those tests cover only clients with open links.
+- **A keepalive on time for every link** lowered the goodput of 200 overloading clients from 103 to 91%. Only a deferring client sends it so.
+- A home that stalls before a client has its other links costs that client up to 2 s.
+
+## What stands in the way
+
+In the last row a node was silent for 2 s, in the first use of its forwarding code. Its clients cannot tell that from a pause, and their handshakes then delayed the others.
+
+700 clients in one JVM with 1.4 CPUs (`races/new-clients-collapse.py`) still fail: 144,152 requests, and 58% goodput from second 25, in one run with 75 nodes on the same 6 CPUs.
+Their 700 event loops took 0.7 CPUs throughout, and the handshakes 0.5. The compilers got under 0.05 beside 1,400 threads. Late replies then opened 13,000 connections, where 5,400 carry data.
+The remedy is threads that the clients of a JVM share, which was not built.
