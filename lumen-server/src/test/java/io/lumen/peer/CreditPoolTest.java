@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +39,20 @@ class CreditPoolTest {
     assertThat(NANOSECONDS.toMillis(statistics.getSum() * NANOS_PER_BYTE))
         .isBetween(200L, maxDrainMillis);
     assertThat((double) statistics.getMax()).isLessThan(1.15 * statistics.getMin());
+  }
+
+  @Test
+  void coordinatorGetsTheSharesOfItsSendersBesideDirectClients() {
+    var pool = new CreditPool(TrafficClass.REPLICA_READ, 32 << 20, 0);
+    List<CreditPool.Account> clients =
+        Stream.generate(() -> pool.new Account(0)).limit(60).toList();
+    CreditPool.Account coordinator = pool.new Account(0);
+    clients.forEach(client -> client.grantCredit(100, 1, QUEUE_NANOS, 0));
+
+    int coordinatorBytes = coordinator.grantCredit(100, 6, QUEUE_NANOS, 0);
+    int clientBytes = clients.getFirst().grantCredit(0, 1, QUEUE_NANOS, 0);
+
+    assertThat(coordinatorBytes).isBetween(5 * clientBytes, 6 * clientBytes);
   }
 
   @ParameterizedTest
