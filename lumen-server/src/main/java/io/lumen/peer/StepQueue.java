@@ -1,6 +1,5 @@
 package io.lumen.peer;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -48,8 +47,8 @@ public final class StepQueue {
    */
   private static final long FULL_REPAIR_NANOS = MINUTES.toNanos(8);
 
-  /** A timer, unlike a task, lets the event loop read its sockets first. */
-  private static final long MIN_DELAY_NANOS = MICROSECONDS.toNanos(20);
+  /** A timer, unlike a task, lets the event loop read its sockets first. This one never sleeps. */
+  private static final long MIN_DELAY_NANOS = 1;
 
   /** A step's duration includes any pause of the process. */
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(100);

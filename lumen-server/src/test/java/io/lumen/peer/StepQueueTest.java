@@ -27,7 +27,7 @@ class StepQueueTest {
     "1, ROUTINE, 0, 0.1",
     "1, ROUTINE, 240000000, 0.5",
     "0.75, CATCH_UP, 0, 0.2",
-    "1, UNLIMITED, 0, 0.98"
+    "1, UNLIMITED, 0, 1"
   })
   void stepsGetTheTimeThatLiveTrafficLeaves(
       double liveUtilization, Urgency urgency, long storedCount, double expectedShare) {
