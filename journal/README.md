@@ -60,6 +60,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Protocol versions and the feature level](decisions/protocol-versions.md): current
 - [Record format 2](decisions/record-format.md): current
 - [Relays for every sender](decisions/relays.md): current
+- [Repair beside a busy event loop](decisions/repair-under-load.md): current
 - [Catch-up, copying and anti-entropy](decisions/repair.md): current
 - [The cost of a replica write](decisions/replica-write-cost.md): current
 - [The replication protocol](decisions/replication-protocol.md): current

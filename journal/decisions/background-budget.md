@@ -24,6 +24,8 @@ why the catch-up's minimum is a quarter of the live writes, and not a sixteenth.
 
 Copies later got a [maximum rate](../measurements/flow-control-runs.md#latency-while-a-slow-home-is-evicted) too, until [steps became small and overlapped](watermarks.md).
 
+The event loop has [a limit of its own](repair-under-load.md), because the minimum rates of several pulls add up.
+
 The minimum rate and the 10% limit conflict when a node holds much data for its disk, and convergence wins.
 
 Two changes were needed for a home with permanent gaps. Gaps postponed repair half of the time, and now

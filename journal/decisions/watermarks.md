@@ -21,8 +21,8 @@ The first four were rejected by arithmetic, and not built.
 Digests still come first, down to partitions, so a round without missed copies costs what it did, and advances the watermark. That covers dropped copies, which no event announces reliably.
 A catch-up votes without a further comparison, which under load would chase writes in flight. Every 2 minutes a round compares digests without watermarks instead.
 
-The keyed round has watermarks of its own, and ends where the previous round began. A record is hashed once after it has stopped changing, and a reporting meter never.
-That round's duration at a large size was not measured.
+The keyed round has watermarks of its own, and ends where the previous round began. A record is hashed once after it has stopped changing.
+Every second round also [includes the records that keep changing](repair-under-load.md#the-keyed-round).
 
 ## Measurements
 

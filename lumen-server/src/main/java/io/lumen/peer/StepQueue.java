@@ -18,7 +18,7 @@ import org.agrona.BitUtil;
  *
  * <p>Steps get the share of the loop's time that live traffic leaves below {@link
  * #TARGET_UTILIZATION}: each is followed by a delay in proportion to its measured duration. See
- * journal/decisions/background-budget.md.
+ * journal/decisions/repair-under-load.md.
  */
 public final class StepQueue {
   /** What waits for the steps, which decides the share that they get of a saturated loop. */

@@ -1,0 +1,60 @@
+# Repair beside a busy event loop
+
+Status: current.
+
+**Problem.** On separate machines, 6d7011b8 had three faults that no run on one machine had shown.
+
+| Observation | Cause |
+|---|---|
+| 35 M records, 830,000 writes/s: a catch-up took 117 s, and the two other homes failed 2.6 M writes. Change scans took 18% of all CPU before the fault. | Each pull had a minimum rate of its own, in bytes. A scanned record counted as 32 bytes, but took about half as long as a write. A catch-up's minimum alone was 40% of a loop, by calculation. |
+| 60 nodes, 30,000 records in each partition: the median node sent 5.7 MB/s of repair, with all nodes up. | Slow homes dropped copies. By reading, writes in flight also suffice: digests were compared again only for whole partitions, and these take 500 writes/s. |
+| After a rack's restart there, a source sent 7 MB/s, and the receiver's loop was half idle. | A busy source alone exceeds a step's 40 ms, which shrinks the window to the minimum rate. |
+
+## Decisions
+
+| Change | Why |
+|---|---|
+| One `StepQueue` for all pulls of a node, as puller and as source. It times each step, and leaves the loop 20% idle, but gives repair at least 10%, or 20% while a co-replica catches up. | Time needs no cost model, and covers code that is not compiled yet. Repair's load no longer lengthens the intervals of commits and packets either. |
+| The step's wait in both queues and for the source's commit is exempt from the 40 ms, up to 200 ms. The window may reach 16 MiB. | The queues protect the loops. The remaining latency is that of the link and the receiver's disk. |
+| Digests go down to sub-tables, and any of the source's samples may match any local one. Attempts continue while the digests change. | A sub-table takes a thirtieth of that partition's writes, and a home that lags passes through the same digests later. |
+| A large catch-up takes each half from another source first. | A source's share of its loop is the limit. |
+| Fetched records are stored from a direct buffer. | Those that had waited in the queue were on the heap, and missed the table's fast path: 42% of the receiver's loop in one profile, and 21% in a later one with other keys. |
+
+Rejected by argument:
+
+| Option | Why |
+|---|---|
+| Pace by the clients' latency | A node does not see it. On the forwarded path, its usual value also changes when a rack is down, which would slow every catch-up. |
+| Fetch the commits of the downtime without a list, and let digests confirm | A cold node drops copies for seconds, after which every digest differs. |
+| List key hashes from the index, without reading records | A key that has changed here may have changed to a lower version than the source's. |
+
+## The cost of a scan
+
+Nanoseconds for each of 12 M records of 238 bytes, in one thread of a busy shared VM; two alternating runs of a throwaway benchmark.
+
+| Pass | 6d7011b8: puller; source | `ChangePage` |
+|---|---|---|
+| Versions, all equal | 216, 223; 299, 313 | 131, 154; 137, 158 |
+| Whole records, all equal | 494, 497; 613, 596 | 213, 246; 219, 250 |
+| Copy to an empty node | 408, 419 at the source | 164, 180 |
+
+Two attempts gained little. Prefetching only the headers gave 185 and 186, because the checks of the pages' buffers cost more than the cache misses.
+Copying each version to a heap array gave 220 and 208. What remains is about a third each for the index, the cache misses and the hash.
+
+## The keyed round
+
+358eb0c hashed every record every 5 minutes. With watermarks, a round skipped the keys that keep changing. A user could see that: if a home misses every copy
+of two such keys, whose versions cancel in the digests, it never got them, and kept a value that had been deleted earlier.
+Now every second round has no upper bound for one source, in rotation. That reads each changed record twice in 4 minutes, where 358eb0c read every record four times in 5.
+
+| Design without that scan | Gap |
+|---|---|
+| A keyed sum of the changed slots' key hashes | A key that changes on both homes, to different versions |
+| Ask for the successors of the local records that have stopped changing | A key that this home has never had |
+| A secret in the stored digests | Keys with equal hashes still cancel, and every digest changes at the upgrade |
+
+## Tests
+
+The simulator now charges 100 ns for each scanned record. `RecoveryLatencyTest` bounds the live p99 during a rebuild, a join and a restart, `RoutineRepairTest` the scans of a healthy cluster,
+and `EqualHashTest` covers the changing keys. The random seeds have too few records for a divided catch-up or for sub-tables; 40 seeds passed once with every catch-up divided.
+A restart with every link at 75% had 3.7 times the usual p99 in the simulator, in its last two seconds. That case was not traced, and is not in the test.
