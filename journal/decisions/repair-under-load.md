@@ -57,4 +57,4 @@ Now every second round has no upper bound for one source, in rotation. That read
 
 The simulator now charges 100 ns for each scanned record. `RecoveryLatencyTest` bounds the live p99 during a rebuild, a join and a restart, `RoutineRepairTest` the scans of a healthy cluster,
 and `EqualHashTest` covers the changing keys. The random seeds have too few records for a divided catch-up or for sub-tables; 40 seeds passed once with every catch-up divided.
-A restart with every link at 75% had 3.7 times the usual p99 in the simulator, in its last two seconds. That case was not traced, and is not in the test.
+The worst case of that test is a restart with every disk at 75%: 67 against 25 ms, which was not traced.

@@ -46,6 +46,7 @@ class RecoveryLatencyTest {
     "JOIN, DISK, 0.5, false",
     "RESTART, CPU, 0.75, false",
     "RESTART, DISK, 0.75, false",
+    "RESTART, LINK, 0.75, false",
     "RESTART, CPU, 0.4, true",
     "RESTART, LINK, 0.6, true"
   })

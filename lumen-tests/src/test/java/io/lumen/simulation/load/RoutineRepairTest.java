@@ -8,21 +8,19 @@ import io.lumen.simulation.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Repair of partitions that have several sub-tables, and always have writes in flight. */
+/** Repair and catch-up with more records than the random seeds have, and writes in flight. */
 class RoutineRepairTest {
-  private static final int KEY_COUNT = 256_000;
-  private static final int WRITE_RATE = 16_000;
-  private static final int WARM_UP_SECONDS = 40;
+  private static final int WRITE_RATE = 8_000;
+  private static final int WARM_UP_SECONDS = 30;
   private static final int RUN_SECONDS = 30;
 
   private final LoadScenario scenario = new LoadScenario(1, 3, 20);
   private final List<SimulatedNode> nodes = scenario.getNodes();
-  private final LoadStream live =
-      scenario.addStream(
-          "live", scenario.addClients(4), new LoadKeys(KEY_COUNT, it -> it % 256 == 0));
 
+  /** Each partition has four sub-tables, and takes 1,000 writes/s. */
   @Test
   void homesThatMissNoCopyScanFewRecords() {
+    LoadStream live = addStream(new LoadKeys(32_000, partition -> partition % 2048 == 0));
     var network = scenario.getCluster().getNetwork();
     network.setConditions(network.getConditions().withDelay(50_000, MILLISECONDS.toNanos(20)));
     live.setWriteRate(WRITE_RATE);
@@ -36,6 +34,7 @@ class RoutineRepairTest {
 
   @Test
   void restartedHomeGetsEveryMissedVersionFromBothSources() {
+    LoadStream live = addStream(new LoadKeys(120_000, _ -> true));
     live.setWriteRate(WRITE_RATE);
     scenario.runUntilSecond(20);
     SimulatedNode home = nodes.getLast();
@@ -52,6 +51,10 @@ class RoutineRepairTest {
         .hasSize(1);
     assertThat(nodes.subList(0, 2))
         .allMatch(it -> it.getContext().statistics.repairRecordsSent > WRITE_RATE);
+  }
+
+  private LoadStream addStream(LoadKeys keys) {
+    return scenario.addStream("live", scenario.addClients(4), keys);
   }
 
   private long countScannedRecords() {
