@@ -16,7 +16,7 @@ Status: current.
 |---|---|
 | One `StepQueue` for all pulls of a node, as puller and as source. It times each step, and leaves the loop 20% idle, but gives repair at least 10%, or 20% while a co-replica catches up. | Time needs no cost model, and covers code that is not compiled yet. Repair's load no longer lengthens the intervals of commits and packets either. |
 | The step's wait in both queues and for the source's commit is exempt from the 40 ms, up to 200 ms. The window may reach 16 MiB. | The queues protect the loops. The remaining latency is that of the link and the receiver's disk. |
-| Digests go down to sub-tables, and any of the source's samples may match any local one. Attempts continue while the digests change. | A sub-table takes a thirtieth of that partition's writes, and a home that lags passes through the same digests later. |
+| Digests go down to sub-tables, and any of the source's samples may match any local one. Attempts continue while the digests change. | A sub-table takes a thirtieth of that partition's writes, and a home that lags passes through the same digests later. In `RoutineRepairTest`, scans fell from 268,000 to 12,000 records. On loopback, whole partitions match already. |
 | A large catch-up takes each half from another source first. | A source's share of its loop is the limit. |
 | Fetched records are stored from a direct buffer. | Those that had waited in the queue were on the heap, and missed the table's fast path: 42% of the receiver's loop in one profile, and 21% in a later one with other keys. |
 
