@@ -51,3 +51,9 @@ Counts are totals of `scripts/simulate`. A mutation runs with `--mutation`.
 |---|---|---|
 | 50001 to 50500 | All additions but the parallel phases and the recovery at level 3 | 0 |
 | 60001 to 60400 | All but the mirror | 0 |
+| 70001 to 70600 | The same | 0 |
+| 80001 to 80500 | c550499a | 2 |
+
+- **80332, fixed:** the Java client threw `ClusterChangedException` in its own cluster. Its link to a joiner had been opened before that node's first ring, so the handshake
+  had cluster ID 0, and every later poll on that link compared it. `PrematureRefusalTest.linkThatPrecedesAJoinersFirstRingShowsNoOtherCluster` failed before the fix.
+- **80208, not diagnosed:** with wrong clocks, a cut-off has the losing one of two values that raced 2 s before its time (C1).

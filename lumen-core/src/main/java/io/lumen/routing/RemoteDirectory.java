@@ -456,7 +456,15 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     if (reply.status() != Status.OK) {
       return reply.decodeText();
     }
+    Topology topology = Topology.decode(reply.body(), ring);
     long clusterId = Objects.requireNonNull(source.link().getRemoteHello()).clusterId();
+    if (ring != null && clusterId == 0) {
+      if (source.link().getDiskId() == Link.ANY_DISK) {
+        return "the handshake preceded the node's first ring";
+      }
+      // A link of the router stays open, and leads to a member of this client's ring.
+      clusterId = topology.ring().getClusterId();
+    }
     if (ring != null && clusterId != ring.getClusterId()) {
       String failure =
           "the node belongs to another cluster: clusterId=%016x, expectedClusterId=%016x"
@@ -466,7 +474,6 @@ public final class RemoteDirectory implements Directory, LinkOwner {
       }
       return failure;
     }
-    Topology topology = Topology.decode(reply.body(), ring);
     if (ring != null && !topology.ring().descendsFrom(ring) && !recordDisagreement()) {
       return "its ring is outdated";
     }

@@ -190,6 +190,34 @@ class PrematureRefusalTest extends RingChangeFixture {
     assertNewKeyIsSaved();
   }
 
+  /** The handshake of the client's link to the joiner has no cluster ID. */
+  @Test
+  void linkThatPrecedesAJoinersFirstRingShowsNoOtherCluster() {
+    startCluster(3);
+    client = cluster.addJavaClient();
+    SimulatedNode joiner = getNode(2);
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules = holds.drop(joiner, FrameType.ANNOUNCE_RING, FrameType.GET_TOPOLOGY);
+    eraseAndRestart(joiner);
+    waitUntilJoint();
+    runForSeconds(2);
+    for (int index = 0; index < 20; index++) {
+      writeMeter(cluster.getMeters().add("early-" + index));
+    }
+    assertThat(joiner.getRing()).isNull();
+    holds.release(rules);
+    cluster.waitUntilStable();
+    cluster
+        .getNetwork()
+        .partition(
+            List.of(client.getAddress()),
+            List.of(getNode(0).getAddress(), getNode(1).getAddress()));
+    runForSeconds(15);
+    joiner.kill();
+
+    assertThat(cluster.getMeters().getAll()).noneMatch(it -> writeMeter(it).isAcknowledged());
+  }
+
   private long countSharedHomes(Meter left, Meter right) {
     List<Member> leftHomes = getRing().getReplicaSet(left.partition).homes();
     return getRing().getReplicaSet(right.partition).homes().stream()
