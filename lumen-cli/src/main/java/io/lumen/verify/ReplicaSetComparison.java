@@ -58,7 +58,7 @@ final class ReplicaSetComparison {
     }
   }
 
-  /** A version entry, without the receive time in which equal versions may differ. */
+  /** A version entry. The times in the entries of equal versions may differ. */
   private record Version(ByteBuffer entry) {
     /** Either of two values for one sequence may win. */
     static final Comparator<Version> ORDER =
@@ -67,7 +67,11 @@ final class ReplicaSetComparison {
     static Version decode(ByteBuffer entries, int offset) {
       var sink = new ByteSink(Records.getSize(entries, offset));
       Records.appendVersion(sink, entries, offset);
-      return new Version(sink.toBuffer().putInt(Records.RECEIVE_TIME_OFFSET, 0));
+      return new Version(sink.toBuffer());
+    }
+
+    boolean isEquivalentTo(Version other) {
+      return Records.compareVersions(entry, 0, other.entry, 0) == 0;
     }
   }
 
@@ -170,7 +174,7 @@ final class ReplicaSetComparison {
       }
       versionsByKey.forEach(
           (key, versions) -> {
-            if (Collections.frequency(versions, versions.getFirst()) < replies.size()) {
+            if (versions.stream().filter(versions.getFirst()::isEquivalentTo).count() < replies.size()) {
               suspects.put(key, Collections.max(versions, Version.ORDER));
             }
           });
@@ -209,7 +213,7 @@ final class ReplicaSetComparison {
       for (ByteBuffer key : keys) {
         Map<Member, KeyVersion> versions = new LinkedHashMap<>();
         Version newest = requireNonNull(suspects.get(key));
-        Set<Version> newestValues = new HashSet<>();
+        Set<Long> newestValueHashes = new HashSet<>();
         boolean isBehind = false;
         for (Map.Entry<Member, Map<ByteBuffer, Version>> entry : versionsByHome.entrySet()) {
           Version version = entry.getValue().get(key);
@@ -220,10 +224,10 @@ final class ReplicaSetComparison {
                   : KeyVersion.fromRecord(version.entry(), 0));
           isBehind |= version == null || Version.ORDER.compare(version, newest) < 0;
           if (version != null && Version.ORDER.compare(version, newest) == 0) {
-            newestValues.add(version);
+            newestValueHashes.add(Records.getValueHash(version.entry(), 0));
           }
         }
-        if (isBehind || newestValues.size() > 1) {
+        if (isBehind || newestValueHashes.size() > 1) {
           remaining.add(new Difference(key.array(), Partitions.compute(key.array()), versions));
         } else {
           suspects.remove(key);

@@ -21,6 +21,7 @@ import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -147,6 +148,25 @@ class ReplicaSetComparisonTest {
     return comparison.getDifferences().stream()
         .map(difference -> new String(difference.key(), UTF_8) + difference.versions().values())
         .toList();
+  }
+
+  /** A write in flight makes the comparison list the keys beside it. */
+  @Test
+  void ignoresTheArrivalOfAReadingWithAWritersTime() throws InterruptedException {
+    Instant time = Instant.ofEpochSecond(1_800_000_000);
+    for (int homeIndex = 0; homeIndex < homes.size(); homeIndex++) {
+      for (int index = 0; index < 500; index++) {
+        byte[] key = ("timed-" + index).getBytes(UTF_8);
+        ByteBuffer record = new RecordList().add(key, 0, 1, time, key).getBuffer();
+        Records.stampArrival(record, 0, (int) time.getEpochSecond() + homeIndex);
+        homes.get(homeIndex).recordsByPosition.put(FakeHome.computePosition(record, 0), record);
+      }
+    }
+    fillHomes(homes.subList(0, 2), "meter-", 500);
+
+    assertThat(describeDifferences(compareHomes(Duration.ZERO)))
+        .hasSize(500)
+        .allMatch(difference -> difference.startsWith("meter-"));
   }
 
   @Test
