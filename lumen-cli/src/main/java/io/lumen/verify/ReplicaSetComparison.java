@@ -174,7 +174,8 @@ final class ReplicaSetComparison {
       }
       versionsByKey.forEach(
           (key, versions) -> {
-            if (versions.stream().filter(versions.getFirst()::isEquivalentTo).count() < replies.size()) {
+            if (versions.stream().filter(versions.getFirst()::isEquivalentTo).count()
+                < replies.size()) {
               suspects.put(key, Collections.max(versions, Version.ORDER));
             }
           });

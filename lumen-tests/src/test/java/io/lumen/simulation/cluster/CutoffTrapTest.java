@@ -170,10 +170,10 @@ class CutoffTrapTest {
     closeAndExpect(script, "before");
   }
 
-  /** The first pages are requested while the homes still insert the displaced records. */
+  /** The homes insert the displaced records for longer than a fetch waits for its retry. */
   private static void displaceDuringClosing(CutoffScript script) {
     script.createCutoff();
-    Map<String, String> expected = script.writeKeys(1000, 1, "x".repeat(4000));
+    Map<String, String> expected = script.writeKeys(1000, 1, "x".repeat(8000));
     script.runPastTime();
     List<FrameRule> rules = script.blockFetchesTo(script.a, script.b, script.c);
     var refusal = script.startRequest(Kind.CLOSE);
