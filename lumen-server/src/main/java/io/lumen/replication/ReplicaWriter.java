@@ -187,9 +187,7 @@ public final class ReplicaWriter {
     // A reply without a vote renews credit, so it too waits for the disk.
     ByteBuffer exceptions = voting.tryVote(set) ? summary.exceptions() : null;
     acknowledgements.add(context.committer, call, context.store.getPendingCommit(), exceptions);
-    if (summary.isAwaited()) {
-      context.committer.recordAwaitedWrite(call.caller());
-    }
+    context.committer.recordWrite(call.caller(), summary.isAwaited());
     context.committer.requestCommit();
   }
 

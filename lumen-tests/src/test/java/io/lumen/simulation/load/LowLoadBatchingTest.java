@@ -20,6 +20,8 @@ class LowLoadBatchingTest {
   private final LoadScenario scenario = new LoadScenario(1, 3, RECORDS_PER_CALL);
   private final LoadKeys keys = new LoadKeys(400_000, _ -> true);
 
+  private long sequence;
+
   private LoadStream startWriter(Gateway client) {
     LoadStream writer = scenario.addStream("Writer", List.of(client), keys);
     writer.setWriteRate(WRITE_RATE);
@@ -70,11 +72,20 @@ class LowLoadBatchingTest {
     assertThat((getCommit() - firstCommit) / 8).as("commits per second").isBetween(90L, 150L);
   }
 
+  @Test
+  void ignoresCpuLoadForSequentialWriter() {
+    Gateway client = scenario.addClients(1).getFirst();
+    writeSequentially(client, 20);
+    scenario.getNodes().forEach(node -> node.getContext().pacer.recordCpuLoad(1));
+
+    assertThat(writeSequentially(client, 100)).as("mean milliseconds").isLessThan(4);
+  }
+
   /** Returns the mean latency in milliseconds. */
   private double writeSequentially(Gateway gateway, int writeCount) {
     long startNanos = scenario.getCluster().getSimulation().getNanos();
     for (int index = 0; index < writeCount; index++) {
-      var record = new RecordList().add(("awaited-" + index).getBytes(UTF_8), 1, new byte[200]);
+      var record = new RecordList().add(("awaited-" + index).getBytes(UTF_8), ++sequence, new byte[1000]);
       var started = new CompletableFuture<CompletableFuture<Outcome[]>>();
       gateway
           .thread()
