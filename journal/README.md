@@ -55,6 +55,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A saturated event loop forks its reads and its table writes](decisions/node-fork-join.md): superseded by node-threads
 - [Each thread of a saturated node processes the frames that it has read](decisions/node-threads.md): current
 - [A node reports its own pauses in surveys](decisions/pauses-in-surveys.md): current
+- [Fewer polls for RESP and HTTP, and what limits the client](decisions/poll-interval.md): current
 - [A power cut on one machine](decisions/power-cut-test.md): current
 - [Prometheus discovers its targets from any node](decisions/prometheus-target-discovery.md): current
 - [Protocol versions and the feature level](decisions/protocol-versions.md): current

@@ -2,6 +2,8 @@
 
 Status: current.
 
+[poll-interval.md](poll-interval.md) has later profiles and results.
+
 ## Problem
 
 The goal was 1.6 times the writes per CPU-second of 358eb0c. The plan was to pass whole runs of records to the coordinator,

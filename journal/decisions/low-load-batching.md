@@ -2,6 +2,8 @@
 
 Status: current.
 
+[awaited-writes.md](awaited-writes.md) removes the delay of a sequential writer, and explains the slow writes after a load.
+
 ## Problem
 
 At 27,000 writes/s, a node of 358eb0c committed about 900 times a second. Its event loop woke 2,000 times, and its log writer

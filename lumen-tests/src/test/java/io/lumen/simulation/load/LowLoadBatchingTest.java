@@ -85,7 +85,8 @@ class LowLoadBatchingTest {
   private double writeSequentially(Gateway gateway, int writeCount) {
     long startNanos = scenario.getCluster().getSimulation().getNanos();
     for (int index = 0; index < writeCount; index++) {
-      var record = new RecordList().add(("awaited-" + index).getBytes(UTF_8), ++sequence, new byte[1000]);
+      var record =
+          new RecordList().add(("awaited-" + index).getBytes(UTF_8), ++sequence, new byte[1000]);
       var started = new CompletableFuture<CompletableFuture<Outcome[]>>();
       gateway
           .thread()
