@@ -62,3 +62,21 @@ With sharded clients the node took 0.11, at 77,000 writes per CPU-second, and 0.
 
 1. Does the new choice of links and relays remove the errors of 1,000 new clients on 300 machines, and does a node that waits for its CPU gain by granting a longer interval?
 2. Do the parallel phases, the uplink's backoff and the new pacing of repair let the national fleet hold its p99, and a restarted rack vote within 30 s? A fifth of it first, and then the whole.
+
+## A fifth of the national fleet at ad22b4f1
+
+12 servers and 8 load machines, 100 M meters, 1.66 M writes/s, for 380 s. A node was paused at second 200, a rack restarted at 215, and a disk erased at 305. **No request failed.** The hosts were calmer than in the first run,
+with a median steal time of 0.17 cores, so the gain is not the code's alone.
+
+| | 6d7011b8, the whole fleet | ad22b4f1, a fifth | Goal |
+|---|--:|--:|--:|
+| Cores of a median node; writes per CPU-second | 0.89; 166,000 | 0.36; 345,000 | 500,000 |
+| Steady write p99 of the median load machine; of the worst | 137; 12,124 ms | 22; 176 ms | 25 |
+| A restarted rack votes: half; the last | 104; over 180 s | 27; 45 s | 30 |
+| Write p99 of the median load machine meanwhile | 573 ms | 101 to 152 ms | 250 |
+| A lost disk votes | | 78 s | 120 |
+
+One load machine fell 6 s behind while the rack was down, but it had then lost 2.2 of its 6 cores to steal time. At twice the rate, the load machines fell 2 to 12 s behind while the nodes' loops were half idle.
+Each then sends 300 MB/s through the tunnel, so a surge needs twice as many of them.
+
+A first attempt at this run was lost, with the first phase of the 300 machines beside it: the given start time had passed when the generators were ready.
