@@ -216,6 +216,9 @@ final class NodeCommand implements Callable<Integer> {
         listener.bindPort(),
         credentials,
         requireNonNullElse(warmUpDuration, defaultWarmUp));
+    if (profile == Profile.SMALL) {
+      WarmUp.initializeRequestClasses();
+    }
     CompilerPriority.startMonitoring();
     NodeProcess node;
     try {

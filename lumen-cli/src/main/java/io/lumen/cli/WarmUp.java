@@ -1,5 +1,13 @@
 package io.lumen.cli;
 
+import java.util.Objects;
+import java.net.JarURLConnection;
+import java.net.URL;
+import io.lumen.node.NodeProcess;
+import io.lumen.routing.Router;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
@@ -27,6 +35,10 @@ final class WarmUp {
   /** Bounds the wait if something other than the compiler keeps the process busy. */
   private static final int MAX_COMPILER_POLLS = 15;
 
+  private static final Pattern REQUEST_CLASS_FILE =
+      Pattern.compile(
+          "(io/lumen/(?:client|network|peer|protocol|quorum|replication|routing|storage)/.*)\\.class");
+
   private WarmUp() {}
 
   /** With one CPU, the load and the compiler take turns. */
@@ -42,6 +54,30 @@ final class WarmUp {
               + " modification times have changed, run bin/create-aot-cache. A Java agent, a module"
               + " option or ZGC also disables it: javaVersion={}",
           Runtime.version());
+    }
+  }
+
+  /**
+   * Initializes the classes of the request path. The JVM then compiles their methods that the AOT
+   * cache lists as hot, which costs far less CPU and memory than a {@link ScratchCluster}.
+   */
+  static void initializeRequestClasses() throws IOException {
+    for (Class<?> member : List.of(Router.class, NodeProcess.class)) {
+      URL classFile = Objects.requireNonNull(member.getResource(member.getSimpleName() + ".class"));
+      if (classFile.openConnection() instanceof JarURLConnection connection) {
+        connection.getJarFile().stream()
+            .map(entry -> REQUEST_CLASS_FILE.matcher(entry.getName()))
+            .filter(Matcher::matches)
+            .forEach(match -> initializeClass(match.group(1).replace('/', '.')));
+      }
+    }
+  }
+
+  private static void initializeClass(String name) {
+    try {
+      Class.forName(name);
+    } catch (ClassNotFoundException e) {
+      throw new IllegalStateException("A class of the jar is missing: name=" + name, e);
     }
   }
 
