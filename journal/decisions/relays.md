@@ -196,3 +196,24 @@ A sparse client relays once the node that it polls has reported 12 clients, and 
 | **The polled node's clients** | Shipped. Behind one name for all nodes, clients forward until a node has 12, so the first 36 open all their links. |
 
 A client that may relay now needs 80% of its traffic on few sets to begin on the direct path, not 60%. Both paths stay, so the router did not shrink.
+
+### A second run on 300 machines
+
+Commit ad22b4f1, which has the rule, with load machines of 6 cores, which were no longer the limit. The packet budget had granted no interval in the first run: the event loops ran or
+waited for 38% of the time, and it begins at 40%. So `patches/packet-budget-by-wait.patch` adds K ms for each packet, times the share of the time in which the loop waits for the CPU. One phase each, on warm nodes.
+
+| Clients | K | Write p50; p99, ms | Read p99 | Errors in the first 20 s; later | Idle share of a server |
+|--:|--:|---|--:|---|--:|
+| 200 | **0** | 81; 238 | 146 | 0; 0 | 22% |
+| 200 | 2 | 89; 285 | 157 | 0; 0 | 30% |
+| 200 | 6 | 97; 367 | 173 | 0; 0 | 38% |
+| 1,000 | **0** | 138; 1,303 | 307 | 12,078, all in the first 3 s; 0 | 18% |
+| 1,000 | 2 | 138; 2,359 | 309 | 1,175; 28 | 31% |
+| 1,000 | 6 | 174; 2,359 | 594 | 7,217; 139 | |
+| 40 | 2 | 50; 143 | 99 | 0; 0 | |
+
+**Fewer packets save CPU, but no latency**, so K was not shipped. The goals, a p99 of 150 ms with 200 clients and no error with 1,000, are missed. By `ss`, a node has 2,600 to 3,300 segments a second
+each way; the rest of the first run's count was the tunnel's own. It had 92 to 107 connections with 200 clients, and 230 with 1,000.
+
+With 1,000 clients the write p99 rose from 0.4 to 2.3 s at second 9 on nearly all load machines, and stayed there. The cause is not traced. In the phase with K = 6, three nodes had 50 to 66% steal time,
+and two of them got half of their copies, so senders may stay too long with such a coordinator. Writes that wait for an earlier one of their key are another guess.

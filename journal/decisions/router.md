@@ -75,6 +75,32 @@ CPU-seconds for each start. On 60 nodes with 2 CPUs, the cache without spacing h
 
 A blocked producer also made its other queues look idle, which kept the producer limit on. A queue now counts for one timeout; that was not measured alone.
 
+### The compiler's thresholds
+
+In such nodes the event loop takes 16 ms/s, C1 9 and the heartbeats 4, for over 30 s. No call tree dominates the loop's profile: at a few packets a second, its methods stay in the interpreter.
+30 new nodes on each of four reserved CPUs, side by side, three runs, with `bench` for 20 s after 10 s and no pauses:
+
+| Variant | Errors, all in the first 10 s | Write p50, ms | Write p99, ms | CPU of a start; private memory |
+|---|---|---|---|---|
+| Before | 11; 4; 343 | 395; 322; 401 | 2,146; 655; 1,098 | 1.7 s; 49 MiB |
+| C1 at nice 5 | 0; 0; 34 | 379; 299; 365 | 1,507; 836; 1,343 | The same |
+| **Shipped:** a tenth of the thresholds, less inlining, the AOT profiles, and classes initialized at the start | 9; 0; 40 | **168; 131; 162** | 1,090; 545; 938 | 1.9 s; 55 MiB |
+| Both | 0; 0; 4 | 228; 170; 228 | 1,753; 791; 1,704 | The same |
+
+The median is the only clear gain. With 12 nodes under one quota, the parts had these errors and medians, in one to six runs:
+
+| Variant | Errors | Write p50, ms |
+|---|---|---|
+| Before | 0 to 1,375 | 514 to 1,090 |
+| Seven times the thresholds | 1,718 | 1,139 |
+| Less inlining | 92 | 594 |
+| Profiles and initialized classes; also less inlining | 442 and 581; 4 and 5 | 383 and 399; 375 and 399 |
+| Low thresholds and less inlining; also profiles | 443 and 704; 60 and 818 | 209 and 251; 197 and 221 |
+| **All four** | 2 to 147 | 188 to 240 |
+| All four, with a fiftieth of the thresholds | 77 and 724 | 160 and 202 |
+
+A scratch cluster before the start did as well once, but costs 14 MiB and 1 to 2 s. Without the AOT cache, the shipped options cost 13% more CPU at the start, and 11% at 30,000 writes/s, in one run on shared CPUs.
+
 ## A machine stalls
 
     NODES_PER_MACHINE=1 with_ram_disk lumen-experiments/faults/machine-stall.sh --meters 2000000 --write-rate 450000 --clients 3

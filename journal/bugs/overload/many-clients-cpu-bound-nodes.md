@@ -2,7 +2,7 @@
 
 Status: open in part; the [known issues](../../../docs/known-issues.md) have what remains.
 
-**Partly fixed.**
+**Partly fixed.** The [link plan](../../decisions/link-plan.md) has since restored the goodput from second 10 on.
 
 **Found by** an independent stress tester (a model), with three TLS nodes that have 10% of a CPU each, and serve the same load from 4 clients.
 
