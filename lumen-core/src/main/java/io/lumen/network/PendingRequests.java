@@ -83,10 +83,11 @@ final class PendingRequests {
       return;
     }
     minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - sendNanos[getSlot(id)]);
-    if (classes[getSlot(id)] == TrafficClass.CONTROL) {
-      clientCount = reply.allowance();
-    } else {
+    if (classes[getSlot(id)] != TrafficClass.CONTROL) {
       getWindow(classes[getSlot(id)]).setCreditBytes(reply.getCreditBytes(), nowNanos);
+    } else if (byteCounts[getSlot(id)] > 0) {
+      // A request with a partial reply has no bytes, and its further replies still state credit.
+      clientCount = reply.allowance();
     }
   }
 

@@ -180,6 +180,36 @@ class LinkTest {
     assertThat(link.isOpening(thread.getNanos())).isTrue();
   }
 
+  @Test
+  void takesNoCreditOfAPartlyAnsweredRequestForTheClientCount() {
+    startPeer(DISK_ID);
+    call(FrameType.PROBE);
+    link.send(
+        FrameType.WRITE,
+        Frame.EMPTY_BODY,
+        new ReplyHandler() {
+          @Override
+          public void onPartialReply(Frame reply, long nowNanos) {}
+
+          @Override
+          public void onReply(Link unused, Frame reply) {}
+        });
+    deliverFrames();
+
+    replyWithAllowance(0, FrameType.REPLY, 67);
+    replyWithAllowance(1, FrameType.PARTIAL_REPLY, 8);
+    replyWithAllowance(1, FrameType.REPLY, 8);
+
+    assertThat(link.getClientCount()).isEqualTo(67);
+  }
+
+  private void replyWithAllowance(int index, FrameType type, int allowance) {
+    long requestId = requests.get(index).requestId();
+    peerConnection.send(
+        new Frame(type, Status.OK, requestId, 0, 0, 0, allowance, Frame.EMPTY_BODY));
+    deliverFrames();
+  }
+
   private void call(FrameType type) {
     List<String> result = new ArrayList<>();
     results.add(result);
