@@ -1,21 +1,21 @@
 package io.lumen.cli;
 
-import java.util.Objects;
-import java.net.JarURLConnection;
-import java.net.URL;
-import io.lumen.node.NodeProcess;
-import io.lumen.routing.Router;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lumen.node.NodeProcess;
+import io.lumen.routing.Router;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.net.JarURLConnection;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
