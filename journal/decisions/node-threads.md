@@ -15,7 +15,7 @@ Profiles of one replica, in multiples of the cipher's time, which is the same wo
 | BoringSSL's copies; the fork-join's go to memory that other cores have read | 0.9 | 2.4 |
 | All | 22 | 36 |
 
-So half of the extra cost came from handing records to another core.
+So two thirds of the extra cost came from handing records to another core.
 
 ## Design
 
@@ -54,7 +54,7 @@ A shared Xeon VM, `measure_cores --one-replica`, 4 CPUs. Runs of one build vary 
 
 ## What stands in the way
 
-- **Cleaning holds all shards.** With uniformly random keys it takes about 0.3 of the loop, of which the first reads hide a third, and threads wait for 0.7 s in each second. A lock for each sub-table would hide twice as much.
+- **Cleaning holds all shards.** With uniformly random keys it takes about 0.3 of the loop, and threads waited for 0.8 s in each second. The first reads hide an estimated third of it, and a lock for each sub-table would hide twice as much.
 - **A phase ends with a barrier,** and tickets are a queue, so one preempted thread stalls all. With much steal time, three nodes fell below one thread's rate on a quiet host.
 - **Forwarded requests, RESP, HTTP and repair** run on the loop only. Workers just decrypt their peer frames, and the loop's sends overlap with a phase.
 - **TLS input** is 12 to 14% of a node: 4 to 4.5% cipher, 4 to 6% BoringSSL's two copies, and the rest calls for each 16 KiB record. Netty's engine exposes neither its BIO nor a read
