@@ -65,6 +65,11 @@ final class Pull {
     /** Returns what the pull compares. Only {@link Scope#VERSION} trusts the stored digests. */
     Fingerprinter createFingerprinter();
 
+    /** Returns false if a pull of {@link Scope#VERSION} trusts only the keyed watermark. */
+    default boolean trustsDigests() {
+      return true;
+    }
+
     /** Returns whether the records before the watermark are taken as present. */
     default boolean trustsWatermark() {
       return true;
@@ -123,6 +128,7 @@ final class Pull {
   /** Whether no constructed record can escape the pull. */
   private final boolean isExact;
 
+  private final boolean usesStoredDigests;
   private final Watermark upperBound;
   private final RecordReceiver receiver;
   private final Fetcher fetcher;
@@ -154,6 +160,7 @@ final class Pull {
     receiver = new RecordReceiver(context, replicaSet, link.getDiskId(), owner);
     Fingerprinter fingerprinter = owner.createFingerprinter();
     isExact = fingerprinter.scope() != Scope.VERSION;
+    usesStoredDigests = !isExact && owner.trustsDigests();
     KeyedHash digestHash = null;
     if (usesWatermarks(context)) {
       long storedCount =
@@ -169,7 +176,7 @@ final class Pull {
     }
     descent = new DigestDescent(store, fetcher, digestHash);
     for (Interval interval : owner.orderIntervals(getSetIntervals().toList())) {
-      if (!isExact || digestHash != null) {
+      if (usesStoredDigests || digestHash != null) {
         descent.addInterval(interval);
       } else {
         fetcher.queuedIntervals.add(interval);
@@ -183,7 +190,7 @@ final class Pull {
 
   private Watermark findLowerBound() {
     return owner.trustsWatermark()
-        ? (isExact ? context.keyedWatermarks : context.watermarks)
+        ? (usesStoredDigests ? context.watermarks : context.keyedWatermarks)
             .findWatermark(link.getDiskId(), replicaSet.ranges())
         : Watermark.START;
   }
