@@ -45,13 +45,53 @@ Copying each version to a heap array gave 220 and 208. What remains is about a t
 
 358eb0c hashed every record every 5 minutes. With watermarks, a round skipped the keys that keep changing. A user could see that: if a home misses every copy
 of two such keys, whose versions cancel in the digests, it never got them, and kept a value that had been deleted earlier.
-Now every second round has no upper bound for one source, in rotation. That reads each changed record twice in 4 minutes, where 358eb0c read every record four times in 5.
+Now every second round compares their versions with one source, in rotation. That reads each changed record twice in 4 minutes, where 358eb0c read every record four times in 5.
+
+    measure_recovery --stored 12000000 --live-keys 12000000 --value-size 40 --rate 200000 --hash-tags 400 --idle-seconds 420 idle
+
+| One profile each, on oversubscribed CPUs | Seconds | CPU-seconds of a node |
+|---|---|---|
+| Hashing the values | 150 | 9.1 |
+| Only the versions (shipped) | 140 | 4.7 |
+
+**That is about an eighth of the node's other CPU time**, at one write a minute for each key. The first estimate, 2%, assumed a write every 15 s and a faster scan.
+Both profiles had other bursts of repair, of up to 11 CPU-seconds, which were not traced. The first design below would cost about a third, by the index's share of a scan.
 
 | Design without that scan | Gap |
 |---|---|
 | A keyed sum of the changed slots' key hashes | A key that changes on both homes, to different versions |
 | Ask for the successors of the local records that have stopped changing | A key that this home has never had |
 | A secret in the stored digests | Keys with equal hashes still cancel, and every digest changes at the upgrade |
+
+## Runs on processes
+
+84f140ec against 358eb0c, alternately, on an otherwise idle 32-core EPYC VM, with the cases side by side on CPUs of their own. TLS, logs in tmpfs, no error.
+Latency is each second's p99: the median before the fault, the median during it, and the worst. The nodes used 0.4 to 0.6 of their CPU before a restart; their capacity was not measured.
+
+    measure_recovery --stored 4000000 --live-keys 4000000 --value-size 200 --rate 600000 --node-cpus 1 --writer-cpus 3 restart
+
+| Case | Build | Seconds | p99 before | During | Worst |
+|---|---|---|---|---|---|
+| That restart | Old | 16.9, 18.5, 13.9 | 16, 10, 9 | 13, 14, 12 | 171, 166, 94 |
+| | New | 16.2, 15.8, 16.6 | 10, 13, 28 | 13, 13, 14 | **185, 268, 232** |
+| `--forwarded`, 300,000/s | Old | no result in 95 s, 21.2, 21.1 | 16, 14 | 27, 18 | 103, 32 |
+| | New | 15.0, 15.0, 13.6 | 22, 17, 20 | 16, 18, 19 | 27, 25, 46 |
+| Direct, 300,000/s, 2 CPUs; on a shared VM with 4% steal, at 2d05cd36 | Old | 18.4, 18.3 | 9, 6 | 12, 11 | 371, 397 |
+| | New | 10.0, 11.9 | 9, 9 | 13, 13 | 110, 119 |
+| `--stored 10000000 catch-up`: 12 to 13 MB sent for 9.2 missed | New; the old had no result in 95 s | 1.7, 1.6, 1.1 | 13, 14, 14 | 15, 15, 16 | 26, 32, 24 |
+| `rebuild` | New | 12.9, 13.0, 12.2 | 16, 16, 16 | 18, 21, 19 | 58, 60, 55 |
+| `join` | New | 9.9, 7.9, 7.6 | 15, 15, 15 | 18, 17, 19 | 110, 70, 80 |
+
+With 12 M records of 78 bytes at 700,000 writes/s and 2 CPUs, single catch-ups took 13.0 and 12.4 s at 6d7011b8, 12.9 s with the queue, 13.7 s with both sources,
+and 10.9 s once the loop no longer slept 20 µs between steps. The receiver is the limit there, so these runs show no gain from the second source or the larger window.
+The faults of the separate machines were not reproduced on one.
+
+## What stands in the way
+
+- **The median second meets the goals, and the worst does not.** In two profiles of a direct restart, the spike came when the client reconnected to the cold node, while the sources' loops stayed as they were.
+  The client's compiler took a whole CPU, and Netty's adaptive allocator a fifth of its thread. 358eb0c has the spike too, so the 52 ms of [an earlier run](watermarks.md#measurements) was no baseline.
+  A pooled allocator in the client was not tried. The spikes of a rebuild and a join were not traced.
+- **A catch-up runs on the receiver's one event loop**, beside its live writes and its compiler. Listing and storing each took a fifth of that loop. Neither uses the workers.
 
 ## Tests
 
