@@ -33,16 +33,21 @@ Goodput above 100% is the backlog of the first seconds.
 | No further link while the home paces its senders | 96%, but 22% of the reads; 74% to second 20 | 59,432; 104,248 |
 | Also the keepalive on time, to second 20 | 74% | 43,358; 136,308 |
 | **Also a coordinator's weight, and merged frames** | **110%** | **0**; 2,650 |
-| As shipped, with the count from the polls | 89% | 76,263; 151,674 |
+| The count from the replies, with the defect below | 89% | 76,263; 151,674 |
 
 Side by side on 6 reserved CPUs, three runs each, on a faster host than above:
 
 | Build | Write goodput from second 10 | Failures from second 10 | Failures in all |
 |---|---|---|---|
 | 6d7011b8 | 79%, 82%, 90% | 103,608; 106,816; 82,100 | 178,710; 175,764; 157,048 |
-| **Shipped** | **112%, 110%, 113%** | **10,608; 18,408; 8,397** | 79,136; 71,477; 71,643 |
+| With the defect | 112%, 110%, 113% | 10,608; 18,408; 8,397 | 79,136; 71,477; 71,643 |
+| **Shipped**; four later runs, two at a time, at 9.5% steal time | **107%, 111%, 109%, 107%** | **0; 470; 1,070; 0** | 400; 990; 7,590; 0 |
 
-Printing the coordinator's queues showed the two defects of the sixth row, which were not measured apart:
+**The defect:** a request with a partial reply has no traffic class, so the credit in its last reply was taken for the number of clients. Nearly all clients then opened their links
+within 10 s. The first guess was a silent node; printing the reason for each opening showed a count of 1. Without the defect, each client keeps one connection. A fifth run, on shared CPUs, had no failure.
+The whole script passed once, with the defect: 100% from second 20.
+
+Printing the coordinator's queues showed the two defects behind the first table's sixth row, which were not measured apart:
 
 - Half of a credit pool is divided equally among connections. So a coordinator with 60 clients got the share of one direct client: 2 KiB for reads.
   It now counts as the node's own number of forwarding writers. Counting forwarded reads too failed `OverloadTest.writingClientsStillRead` in 8 of 8 seeds,
@@ -59,8 +64,6 @@ Printing the coordinator's queues showed the two defects of the sixth row, which
 
 ## What stands in the way
 
-In the last row of the first table, the first links opened from second 2 on, and then all others. Probably a node was silent for 2 s, in the first use of its forwarding code. Its clients cannot tell that from a pause, and their handshakes then delayed the others.
-
-700 clients in one JVM with 1.4 CPUs (`races/new-clients-collapse.py`) still fail: 144,152 requests, and 58% goodput from second 25, in one run with 75 nodes on the same 6 CPUs.
+700 clients in one JVM with 1.4 CPUs (`races/new-clients-collapse.py`) still fail: 144,152 requests, and 58% goodput from second 25, in one run with 75 nodes on the same 6 CPUs, and with the defect.
 Their 700 event loops took 0.7 CPUs throughout, and the handshakes 0.5. The compilers got under 0.05 beside 1,400 threads. Late replies then opened 13,000 connections, where 5,400 carry data.
 The remedy is threads that the clients of a JVM share, which was not built.

@@ -43,7 +43,7 @@ The wrong guess was that a sender should hold one coordinator's credit. The pool
 `WriteChain` keeps outcomes exact in any order, so the wait for earlier writes is gone.
 
 A coordinator needs twice a replica's CPU. So while at most three sets wait, their sender writes directly for 20 s. Eight nodes then get 62 to 64% of three
-slow homes instead of 39%, from 3 to 11 s after the fault. In one seed, the next 5 s had about 80%. **The goal of 90% is missed.**
+slow homes instead of 39%, from 3 to 11 s after the fault. In one seed, the next 5 s had about 80%. **The goal of 90% is missed.** Since the sets share a coordinator's credit, five seeds give 67 to 77%, and 71 to 81% in the next 14 s. In one, the homes stored 93% of their capacity in copies for 10 s, and less later.
 
 ## Small nodes on one machine
 
