@@ -56,6 +56,7 @@ Now every second round compares their versions with one source, in rotation. Tha
 
 **That is about an eighth of the node's other CPU time**, at one write a minute for each key. The first estimate, 2%, assumed a write every 15 s and a faster scan.
 Both profiles had other bursts of repair, of up to 11 CPU-seconds, which were not traced. The first design below would cost about a third, by the index's share of a scan.
+The second run was stopped 170 s into its `verify`, which had no result yet. That command's steps share the queue, and so slow down on a busy node.
 
 | Design without that scan | Gap |
 |---|---|
