@@ -55,7 +55,8 @@ attribute to the compiler. On 4 CPUs that passes 35%, and only commits of at mos
 | On | 1.40, 1.49, 2.11 |
 | Off | 0.85, 0.98, 0.98 |
 
-358eb0c has the same term. A commit whose only write is awaited is now exempt at any size.
+358eb0c has the same term. A commit whose only write is awaited is now exempt at any size. Two later runs of each gave 0.90 and 1.81 ms, against 2.37 and 1.55 for 358eb0c.
+The two higher figures had 15 and 17 s of steal time, and the others at most 1.2 s.
 
 ## The sink's delay
 

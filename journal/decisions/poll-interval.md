@@ -59,7 +59,15 @@ The sink's ratio depends on the probe. With the default 100 samples/s it was 1.3
 
 A single HTTP write costs the three nodes 176 µs at 8,000 writes/s. The log writer has 14% of that, sending the reply 13%, decoding and authenticating 9%, and
 packets between nodes about a quarter. These writes are awaited, so they are not batched. With 1,000 values of 64 KiB a second, the compiler still has 30 to 44% after 25 s,
-because each method is called rarely. The rest is copies and TLS, of which none has over 6%.
+because each method is called rarely. The rest is copies and TLS, of which none has over 6%. **Neither case was improved.**
+
+Thousands of writes per CPU-second at c67e10b6, alternately on 4 CPUs of the Xeon, after 7 s (25 s for single writes). Most runs had seconds of steal time.
+
+| Case | c67e10b6 | 358eb0c |
+|---|---|---|
+| 64 KiB in RESP | 0.67, 0.68 | 0.51, 0.49 |
+| 64 KiB in HTTP | 0.64, 0.66 | 0.67, 0.79 |
+| Single HTTP writes, 4,000/s | 3.7 | 3.3, 3.6 |
 
 ## The Java client
 
@@ -79,3 +87,6 @@ The goal was 0.6 times the CPU of 358eb0c in the standard run, from 0.71. A prof
 
 The goal needs 15 of these points, and about 58 do not depend on the router. Routing whole runs would save about 2, and only within one replica set. Encrypting from the
 gathered body would save 2, but needs a TLS record and a system call more for each frame. Neither was built.
+
+**The goal is missed.** On 7 CPUs of the Xeon, with 3 M meters and 35 s of warm-up, the client of c67e10b6 took 2.65 and 2.49 cores, and that of 358eb0c 3.42, 3.02 and 3.22.
+Only the second pair, 0.82, had little steal time. It was not measured on an idle machine.
