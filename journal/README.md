@@ -519,6 +519,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/storage
 
 - [A compression attribute on btrfs prevented the start](bugs/storage/btrfs-compression-prevents-start.md): fixed
+- [A thread's chunk cache stopped the table's compaction](bugs/storage/chunk-cache-stops-compaction.md): fixed
 - [Damage to the last durable commits passed for a torn tail](bugs/storage/damaged-tail-taken-for-torn.md): fixed
 - [A node exited on a full btrfs after a snapshot was deleted](bugs/storage/deleted-snapshot-stops-blocked-node.md): fixed
 - [A start released the lock on its data directory](bugs/storage/directory-lock-released.md): fixed

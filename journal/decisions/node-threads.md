@@ -65,3 +65,8 @@ A shared Xeon VM, `measure_cores --one-replica`, 4 CPUs. Runs of one build vary 
 - The loop's serial part was taken for the limit of `bench`. After it was removed, the rate rose by only 8%: the sockets were empty after 0.7 ms, and the limit was the window.
 - Keeping two stages, with each thread applying what it had read one turn earlier, was rejected by arithmetic: three times the input passes through the L2 cache in between.
 - Locks that are taken in any order would avoid the wait of a small group behind a large one, but lose the single order that the tests compare with. They were not built.
+
+## Open question
+
+In the standard run, whose loop is 55% busy, bursts start phases: 6% of a node's CPU on a calm host. With 6% steal time, the workers took 150 to 230 ns for each write, and the total rose from
+about 570 to 660-760 ns. That was not separated from the steal itself. A threshold above 6 ms might save CPU there, and cost latency; it was not tried.

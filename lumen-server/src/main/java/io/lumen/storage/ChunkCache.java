@@ -5,7 +5,11 @@ import java.util.List;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** One thread's free chunks, so that it takes the allocator's lock once for many records. */
+/**
+ * One thread's free chunks, so that it takes the allocator's lock once for many records.
+ *
+ * <p>Invariant: it holds no chunk of an evacuating page, and is empty when an evacuation starts.
+ */
 final class ChunkCache implements ChunkSource {
   private static final int REFILL_BYTES = 16 << 10;
 
@@ -29,7 +33,11 @@ final class ChunkCache implements ChunkSource {
 
   @Override
   public void free(long address) {
-    getFreeList(allocator.getChunkBytesAt(address)).addLong(address);
+    if (allocator.isEvacuating(address)) {
+      allocator.free(address);
+    } else {
+      getFreeList(allocator.getChunkBytesAt(address)).addLong(address);
+    }
   }
 
   /** Returns every cached chunk to the allocator. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * and an offset in {@link #ADDRESS_BITS} bits, and is never 0. An empty page is released. Sparse
  * pages are emptied by their owner, which moves every chunk for which {@link #isEvacuating} holds.
  *
- * <p>The threads of a replay may allocate, free and resolve addresses concurrently. Every other
+ * <p>Several threads may allocate, free, resolve and test addresses concurrently. Every other
  * method requires that no thread does.
  */
 final class SlabAllocator implements ChunkSource {
@@ -108,7 +108,7 @@ final class SlabAllocator implements ChunkSource {
   private final @Nullable SizeClass[] classesByIndex = new SizeClass[CLASS_COUNT];
   private final List<SizeClass> usedClasses = new ArrayList<>();
   private final ArrayDeque<Integer> freePageIndexes = new ArrayDeque<>();
-  private Page[] pages = new Page[16];
+  private volatile Page[] pages = new Page[16];
   private volatile ByteBuffer[] buffers = new ByteBuffer[16];
   private volatile long[] nativeAddresses = new long[16];
   private volatile int[] chunkSizes = new int[16];
