@@ -48,6 +48,18 @@ C2 compiles the table's loops while the table is first filled, and never again. 
 
 The cleaner's marks first assumed that an entry always gets the open commit. `SpaceBacklog`, written at the same time, stores older ones, whose records the cleaner could then have missed. Reading the code found that; no test or seed did.
 
+## Against 358eb0c
+
+**The goal is missed.** Commit 2d05cd36 alternated with 358eb0c twice, on 8 CPUs of the busy VM, with 6 M meters, for 40 s after 70 s. That is shorter and smaller than the standard run.
+
+| Build | Thousands of writes per server CPU-second | Write p50, ms | Paused node's read p99, ms | Steal time, % |
+|---|---|---|---|---|
+| 358eb0c | 545, 527 | 19.1, 22.0 | 29, 84 | 1, 3 |
+| 2d05cd36 | 617, 576 | 9.6, 9.8 | 11, 13 | 2, 3 |
+
+The ratios are 1.13 and 1.09, where the changes' own effects and the earlier 1.10 would give about 1.3. The gap is not explained. That 1.10 is from a quiet EPYC, and 6d7011b8 was not run in
+these pairs; its one run on this VM gave 500. The old build's latency suggests that it made larger batches here, and the new one includes the parallel phases.
+
 ## What lost
 
 | Trial | Result |
