@@ -236,6 +236,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A late value could replace the saved one in a cut-off after a crash](bugs/cutoffs/late-value-survived-a-crash.md): fixed
 - [A cut-off kept the losing value of a version](bugs/cutoffs/losing-value-entered-the-cutoff.md): fixed
 - [One node that was short of memory failed the daily cut-off](bugs/cutoffs/one-short-home-failed-the-daily-cutoff.md): fixed
+- [A node that refreshes an open cut-off reports that it does not vote](bugs/cutoffs/refreshing-node-reports-no-vote.md): open
 - [A change of the schedule could lose the day's cut-off](bugs/cutoffs/rescheduling-lost-the-daily-cutoff.md): fixed
 - [A batch of deletes or smaller values failed an open cut-off](bugs/cutoffs/shrinking-writes-failed-a-cutoff.md): fixed
 

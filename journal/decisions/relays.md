@@ -217,3 +217,5 @@ each way; the rest of the first run's count was the tunnel's own. It had 92 to 1
 
 With 1,000 clients the write p99 rose from 0.4 to 2.3 s at second 9 on nearly all load machines, and stayed there. The cause is not traced. In the phase with K = 6, three nodes had 50 to 66% steal time,
 and two of them got half of their copies, so senders may stay too long with such a coordinator. Writes that wait for an earlier one of their key are another guess.
+
+One lead for the late tail of 1,000 clients remains: reads did not have it, and `bench` sends 1% of its writes to 16 meters of each client by default. A run with `--hot-percent 0` would tell.

@@ -421,6 +421,20 @@ class CutoffTrapTest {
     closeAndExpect(script, "");
   }
 
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void restartedNodesReportThatTheyDoNotVoteWhileTheySaveWrites() {
+    var script = new CutoffScript();
+    script.createCutoff();
+    script.writeKeys(1000, 1, "x".repeat(8000));
+    script.runPastTime();
+    script.cluster.getNodes().forEach(SimulatedNode::kill);
+    script.cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertThat(script.write(1, 0, "saved")).isEqualTo(Outcome.SAVED);
+    assertThat(script.cluster.getNodes()).noneMatch(node -> node.getNode().isVoting());
+  }
+
   @Test
   void returningDirectoryKeepsNoRecordsOfACutoff() {
     var script = new CutoffScript();
