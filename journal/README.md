@@ -137,6 +137,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The standard run and 1,000 nodes after the redesign](measurements/standard-run-after-the-redesign.md): current
 - [A large log and a large table](measurements/storage-large-log.md): current
 - [A commit every millisecond](measurements/storage-small-commits.md): current
+- [Testers of the parallel node, the cut-offs and the feed](measurements/testers-of-the-parallel-node.md): current
 - [Aligned against random tokens on 90 processes](measurements/tokens-on-processes.md): current
 - [Generations and the audit log against release 0.3.0](measurements/versions-against-0.3.0.md): current
 - [Where the time goes, on separate machines](measurements/where-the-time-goes.md): current

@@ -1,0 +1,21 @@
+# Testers of the parallel node, the cut-offs and the feed
+
+Status: current.
+
+Independent testers (models) had a tarball, the manual and the promises, and 30 minutes each on a machine with a load average near 100. They used real processes in private namespaces. None lost an acknowledged write.
+
+| Build | Tried without a find | Finds |
+|---|---|---|
+| c550499a | Saturated nodes: six runs of mixed load with 190 M writes on up to 2 M keys, through kills, pauses, partitions, erased and rolled-back disks, a memory limit and small disks. Each ended with a restart of all, `verify` and a read of every key. Unread keys converged in 137 s under saturation. | [`verify` with timed readings](../bugs/replication/verify-lists-equal-timed-readings.md), and compaction that stalled beside worker threads. Both are fixed. |
+| c550499a | Seven cut-offs of up to 600,000 keys, with kills, a lost disk and a join. Imports of 680,000 rows in four encodings, and 450 fuzzed or re-saved files against 0.3.0's parser. Counts, events, the feed and the mirror through ten rounds of faults; a two-way mirror with `recover` on each side; erasure at the target. | The same `verify` bug, and [the status during a cut-off's refresh](../bugs/cutoffs/refreshing-node-reports-no-vote.md), which is open. |
+
+Neither used TLS, or more than four nodes. **Not resolved:** five reads returned the loser of a conflict in runs with faults, and none without. The manual allows that with a home `DOWN`; the tester did not check each case.
+
+## A review of the changed tests
+
+A reviewer (a model) read every changed test line since 6d7011b8.
+
+- The simulated overload tests run without [deferred links](../decisions/link-plan.md), which TLS clients use by default. Only `ManyClientsLinksTest` and some seeds have them.
+- The checker of C4 excuses a failed cut-off for any two values of one version, which is wider than the manual.
+- `WatermarkTest` allows 640,000 instead of 160,000 bytes, as the keyed round covers changing records again. `PathPolicyTest` follows [the backoff](../decisions/uplink-limit.md).
+- Three costs were missing from the changelog, and were added.
