@@ -240,6 +240,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A node that refreshes an open cut-off reports that it does not vote](bugs/cutoffs/refreshing-node-reports-no-vote.md): open
 - [A change of the schedule could lose the day's cut-off](bugs/cutoffs/rescheduling-lost-the-daily-cutoff.md): fixed
 - [A batch of deletes or smaller values failed an open cut-off](bugs/cutoffs/shrinking-writes-failed-a-cutoff.md): fixed
+- [A cut-off broke a tie without the deciding vote](bugs/cutoffs/tie-lacked-the-deciding-vote.md): fixed
 
 ## bugs/erasure
 

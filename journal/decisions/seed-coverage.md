@@ -56,4 +56,5 @@ Counts are totals of `scripts/simulate`. A mutation runs with `--mutation`.
 
 - **80332, fixed:** the Java client threw `ClusterChangedException` in its own cluster. Its link to a joiner had been opened before that node's first ring, so the handshake
   had cluster ID 0, and every later poll on that link compared it. `PrematureRefusalTest.linkThatPrecedesAJoinersFirstRingShowsNoOtherCluster` failed before the fix.
-- **80208, not diagnosed:** with wrong clocks, a cut-off has the losing one of two values that raced 2 s before its time (C1).
+- **80208 and 80984, fixed:** a cut-off [broke a tie without the deciding vote](../bugs/cutoffs/tie-lacked-the-deciding-vote.md) (C1). Clock skew, the first guess, had no part.
+- **81097, a known issue:** a losing value followed a higher version in one frame, which the checker had not recognized. The same file has its trace.

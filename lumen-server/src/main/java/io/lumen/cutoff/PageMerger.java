@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A version is <em>contested</em> if only one voter answers with it, and it is known to have
  * another value after the cut-off's time. If two other voters have answered, it was never
  * acknowledged, and their answers cover every write that was. Otherwise the key is undecided.
+ *
+ * <p>So is a tie that the third home may have broken with a vote that it no longer has, because it
+ * abstains or has overwritten its value with a contested version.
  */
 final class PageMerger {
   /** One value of one version. A key's candidates form a list, by descending version. */
@@ -50,6 +53,7 @@ final class PageMerger {
   private final List<Page> pages;
   private final long end;
   private final int voterMask;
+  private final boolean hasAbstention;
   private final RecordBatch batch = new RecordBatch();
 
   /** Each key's first candidate, with open addressing by key hash. */
@@ -62,9 +66,10 @@ final class PageMerger {
   private boolean hasTie;
   private byte @Nullable [] undecidedKey;
 
-  private PageMerger(List<Page> pages, long end, int voterCount) {
+  private PageMerger(List<Page> pages, long end, int voterCount, boolean hasAbstention) {
     this.pages = pages;
     this.end = end;
+    this.hasAbstention = hasAbstention;
     voterMask = (1 << voterCount) - 1;
     int maxKeyCount = pages.stream().mapToInt(page -> countRecords(page.records())).sum();
     slots = new Candidate[Integer.highestOneBit(maxKeyCount + 1) * 2];
@@ -80,16 +85,17 @@ final class PageMerger {
   }
 
   /** Returns the merged records before the position {@code end}. */
-  static MergedPage computeResult(List<Page> pages, long end) {
-    return new PageMerger(pages, end, pages.size()).mergePages(0, Frame.EMPTY_BODY);
+  static MergedPage computeResult(List<Page> pages, long end, boolean hasAbstention) {
+    return new PageMerger(pages, end, pages.size(), hasAbstention).mergePages(0, Frame.EMPTY_BODY);
   }
 
   /** Returns what {@code ownPage} lacks of the merged records, and the others' conflicts. */
-  static MergedPage computeAdditions(List<Page> otherPages, Page ownPage, boolean isOwnPageVoter) {
+  static MergedPage computeAdditions(
+      List<Page> otherPages, Page ownPage, boolean isOwnPageVoter, boolean hasAbstention) {
     List<Page> pages = new ArrayList<>(otherPages);
     pages.add(ownPage);
-    var merger =
-        new PageMerger(pages, ownPage.end(), isOwnPageVoter ? pages.size() : otherPages.size());
+    int voterCount = isOwnPageVoter ? pages.size() : otherPages.size();
+    var merger = new PageMerger(pages, ownPage.end(), voterCount, hasAbstention);
     var conflicts = new ByteSink();
     otherPages.forEach(page -> conflicts.put(page.conflicts()));
     return merger.mergePages(1 << otherPages.size(), conflicts.toBuffer());
@@ -215,15 +221,22 @@ final class PageMerger {
         winner = selectValue(winner, next);
       }
       if (!winner.hasLaterValue || isQuorum(versionMask)) {
-        hasTie |= versionMask != winner.pageMask && !isQuorum(winner.pageMask);
-        return winner;
+        boolean isTie = versionMask != winner.pageMask && !isQuorum(winner.pageMask);
+        hasTie |= isTie;
+        boolean lacksVote = hasAbstention || (excludedMask & voterMask & ~versionMask) != 0;
+        return isTie && lacksVote ? markUndecided(winner) : winner;
       }
       excludedMask |= versionMask;
       if (!isQuorum(~excludedMask)) {
-        undecidedKey = Records.copyKey(winner.buffer, winner.offset);
-        return null;
+        return markUndecided(winner);
       }
     }
+    return null;
+  }
+
+  /** Returns null, the answer of an undecided key. */
+  private @Nullable Candidate markUndecided(Candidate candidate) {
+    undecidedKey = Records.copyKey(candidate.buffer, candidate.offset);
     return null;
   }
 

@@ -212,13 +212,14 @@ final class Transfer {
   private MergedPage computeMergedPage(PageFetch current) {
     List<Page> pages = current.getHeldPages();
     long end = findMinEnd(pages, current);
+    boolean hasAbstention = pages.size() < current.getPages().size();
     if (kind == Kind.COPY_RESULT) {
       return new MergedPage(end, pages.getFirst().records(), Frame.EMPTY_BODY, false, null);
     } else if (kind == Kind.COMPUTE_RESULT || pages.isEmpty()) {
-      return PageMerger.computeResult(pages, end);
+      return PageMerger.computeResult(pages, end, hasAbstention);
     }
     Page ownPage = environment.localSource().readRecords(local, current.request, end);
-    return PageMerger.computeAdditions(pages, ownPage, kind == Kind.REFRESH_OPEN);
+    return PageMerger.computeAdditions(pages, ownPage, kind == Kind.REFRESH_OPEN, hasAbstention);
   }
 
   private void reportUndecidedKey(byte[] key) {

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Checks C1 to C4 for the cut-offs of the rings that nodes adopt, and for what is read of them. */
@@ -89,7 +90,9 @@ final class CutoffChecker implements NodeListener {
           }
           int offset = batch.getOffset(index);
           int order = Records.compareIgnoringValues(stored, storedOffset, buffer, offset);
-          if (order > 0 || request.type() == FrameType.REPLACE_VALUES) {
+          if (order > 0
+              || (order == 0 && followsHigherVersion(batch, index))
+              || request.type() == FrameType.REPLACE_VALUES) {
             validValues.add(SentValue.fromRecord(buffer, offset));
           } else if (order == 0 && !Records.isDuplicate(stored, storedOffset, buffer, offset)) {
             rejectingDiskIds
@@ -98,6 +101,18 @@ final class CutoffChecker implements NodeListener {
           }
         };
     node.getContext().store.lookUpInBackground(batch, visitor);
+  }
+
+  /** A home applies a batch in order, so an earlier record may have replaced the stored one. */
+  private static boolean followsHigherVersion(RecordBatch batch, int index) {
+    ByteBuffer buffer = batch.getBuffer();
+    int offset = batch.getOffset(index);
+    return IntStream.range(0, index)
+        .map(batch::getOffset)
+        .anyMatch(
+            earlier ->
+                Records.haveSameKey(buffer, earlier, buffer, offset)
+                    && Records.compareIgnoringValues(buffer, earlier, buffer, offset) > 0);
   }
 
   private void checkEntry(Ring ring, Cutoff cutoff) {
@@ -130,8 +145,13 @@ final class CutoffChecker implements NodeListener {
         .filter(
             meter -> cutoff.failure().contains("one version in partition " + meter.partition + ","))
         .flatMap(meter -> meter.versions.stream())
-        .anyMatch(
-            it -> it.minTime <= cutoff.time() && it.meter.findVersions(it.keyVersion).size() > 1);
+        .anyMatch(it -> it.minTime <= cutoff.time() && mayHaveLaterValue(it, cutoff.time()));
+  }
+
+  /** Returns whether another value of {@code version} may have a time after {@code time}. */
+  private static boolean mayHaveLaterValue(Version version, long time) {
+    return version.meter.findVersions(version.keyVersion).stream()
+        .anyMatch(it -> !it.equals(version) && (!it.hasWriterTime || it.foreignReceiveTime > time));
   }
 
   /** Checks a record that a read or a scan of the cut-off has returned for {@code meter}. */

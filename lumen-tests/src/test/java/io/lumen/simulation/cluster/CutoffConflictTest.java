@@ -109,9 +109,8 @@ class CutoffConflictTest {
   void failsIfTheHomeThatCouldDecideIsLost() {
     overwriteRejectedValue();
     script.replaceDisk(script.c);
-    script.runPastTime();
 
-    assertThat(script.request(Kind.CLOSE)).contains("is failed", "two values of one version");
+    assertClosingIsUndecided();
   }
 
   /** Expected to fail: passes while this known issue exists. */
@@ -145,14 +144,72 @@ class CutoffConflictTest {
 
   @Test
   void waitsForASlowThirdHomeBetweenTwoValuesBeforeItsTime() {
-    writeOnlyTo(2, 0, "loser", script.a);
-    assertThat(writeOnlyTo(2, 0, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
+    writeTwoValuesBeforeCutoff();
     script.write(3, 1, "after");
     List<FrameRule> rules = script.blockFetchesTo(script.c);
 
     script.closeDuring(() -> script.holds.release(rules));
 
     assertThat(script.read()).isEqualTo("saved");
+  }
+
+  /** A has "loser", B and C have "saved", and the order of arrival favors "loser". */
+  private void writeTwoValuesBeforeCutoff() {
+    assertThat(writeOnlyTo(2, 0, "loser", script.a)).isEqualTo(Outcome.TIMEOUT);
+    assertThat(writeOnlyTo(2, 0, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
+  }
+
+  private void assertClosingIsUndecided() {
+    script.runPastTime();
+    assertThat(script.request(Kind.CLOSE)).contains("is failed", "two values of one version");
+  }
+
+  @Test
+  void failsIfAContestedVersionHasOverwrittenTheDecidingVote() {
+    writeTwoValuesBeforeCutoff();
+    assertThat(writeOnlyTo(3, 1, "after", script.a, script.b)).isEqualTo(Outcome.SAVED);
+    assertThat(writeOnlyTo(3, 0, "contested", script.b, script.c)).isEqualTo(Outcome.CONFLICT);
+
+    assertClosingIsUndecided();
+  }
+
+  @Test
+  void breaksATieIfTheThirdHomeHadNeitherValue() {
+    writeOnlyTo(2, 0, "first", script.a);
+    writeOnlyTo(2, 0, "second", script.b);
+
+    closeAndExpect("first");
+  }
+
+  /** A refresh must not give the losing value a second vote. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsIfTheHomeThatCouldDecideAbstains(boolean isRefreshed) {
+    exhaustMemoryOfThirdHome();
+    writeTwoValuesBeforeCutoff();
+    script.write(3, 1, "after");
+    if (isRefreshed) {
+      script.holds.release(repairRules);
+      script.b.powerOff();
+      script.b.start();
+      script.cluster.waitUntilStable();
+      script.runFor(10_000);
+    }
+
+    assertClosingIsUndecided();
+  }
+
+  private void exhaustMemoryOfThirdHome() {
+    script.holds.release(repairRules);
+    script.writeKeys(1000, 1, "x".repeat(500));
+    script.c.restartWithMemoryLimit(script.c.getContext().store.getMemoryBytes() * 3 / 2);
+    script.cluster.waitUntilStable();
+    script.runPastTime();
+    script.writeKeys(1000, 2, "y".repeat(500));
+    script.runUntil(
+        () ->
+            !script.c.getNode().getCutoffs().measureUsage().getFirst().abstentionCause().isEmpty());
+    repairRules = script.dropRepair();
   }
 
   /** Without the writer's time, the homes' clocks are still before the cut-off's time. */
