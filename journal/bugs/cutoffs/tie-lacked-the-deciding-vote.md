@@ -15,6 +15,8 @@ Neither clock skew nor [the replay of a late value](late-value-survived-a-crash.
 The missing invariant: **a reply without either value breaks a tie only if it shows that the home had neither**. Otherwise the key is undecided: a closing fails,
 a new home abstains, and a refresh omits the key, because it would give x a second vote. Three executions of `CutoffConflictTest` failed before the fix.
 
+Seeds 82001 to 82300 pass with and without the fix. Two values of one version failed 15 of 302 cut-offs at 63abe56a, and 19 of 301 with it.
+
 | Rejected, by argument | Why |
 |---|---|
 | C keeps y when it rejects x | C need not receive x, and then the homes' state is symmetric in x and y. |
