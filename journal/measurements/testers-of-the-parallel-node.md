@@ -19,3 +19,6 @@ A reviewer (a model) read every changed test line since 6d7011b8.
 - The checker of C4 excuses a failed cut-off for any two values of one version, which is wider than the manual.
 - `WatermarkTest` allows 640,000 instead of 160,000 bytes, as the keyed round covers changing records again. `PathPolicyTest` follows [the backoff](../decisions/uplink-limit.md).
 - Three costs were missing from the changelog, and were added.
+
+`CopyMutationSeedsTest` then failed at 2d60cc09: with one copy source, seed 45 broke liveness before seed 46 broke P2. Its key had two values, and its third home was half reachable, so the mutated copy is the probable cause; unmutated, the seed passes.
+The search for a safety violation now skips such seeds, and must still find one within 400.

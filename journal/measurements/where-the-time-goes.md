@@ -80,3 +80,28 @@ One load machine fell 6 s behind while the rack was down, but it had then lost 2
 Each then sends 300 MB/s through the tunnel, so a surge needs twice as many of them.
 
 A first attempt at this run was lost, with the first phase of the 300 machines beside it: the given start time had passed when the generators were ready.
+
+## The national fleet at 2d60cc09
+
+The same size as the first run, for 395 s, with the faults of the fifth. Some hosts were of an older generation, without AVX-512. The servers' steal time was 0.06 cores in the median, 0.48 at the 90th percentile and 1.2 at most, so
+the hosts were calmer than in the first run.
+
+**It took 8.3 M writes/s and 1.2 M reads/s for 500 M meters, with no failed request and no wrong answer**, from empty tables and through a pause, a rack's restart and a lost disk. It misses the goals for CPU, for the tail, and for the restart.
+
+| Phase | The limit, counted as above | Half of the machines; 90%; the last | A median machine's 4 cores until then | Why the last were last |
+|---|---|---|---|---|
+| Fill: 24 M keys on a node | 58 s | 60; 62; 124 s. The load machines' p99 was 37; 104; 1,030 ms, and 584 ms in the first second. | Node 1.24 (loop 0.57), tunnel 0.75, steal 0.09, disk wait 0.05, idle 1.8 | A slower machine: 1.9 cores of steal time |
+| Steady: one write | About 5 ms | The load machines' p99: **24**; 42; 119 ms (goal 25). Their p50 over the run: 13; 16; 61 ms. | Node 0.51 (loop 0.44, log 0.04), tunnel 0.75, steal 0.06, disk wait 0.06, idle 2.5 | Slower machines: the three slowest load machines lost 0.4 to 1.6 cores to steal time |
+| Steady: CPU | 0.15 cores | 0.51; 0.66; 0.88 cores, so **257,000** writes per CPU-second (goal 500,000) | Storing 16%, repair 16%, encrypting and sending 12%, decrypting 9%, the log 7% | More work: repair for a slow co-replica, and workers |
+| A rack restarts: replay | 7 s | 14; 17; 21 s | Not sampled apart | Slower machines |
+| The same, until the vote | 12 s | **35**; 43; 85 s (goal 30). The load machines' p99 meanwhile: 29; 78; 733 ms (goal 250). | Restarted: node 1.4 (loop 0.69), idle 1.1. Sources: loop 0.53, idle 2.2, sending 39 MB/s each. | The last lost 1.2 cores to steal time |
+| A lost disk votes | 20 s: 6 GB at 300 MB/s | 95 s (goal 120), of which 10 s are the warm-up | | |
+
+A latency is the median of each second's p99. Over the whole run after the warm-up, faults included, the load machines' p99 was 48; 252; 2,261 ms. The paused node's keys were not timed apart. The surge and the power cut were not run.
+
+**What stands in the way of twice the limit.**
+
+- CPU is 3.4 times the limit, and no single part is large. Repair is the largest avoidable one, at 16% in the profiles at second 182, with every node voting. Most of it is `ChangeScan.computeFingerprints`, which probably serves
+  [the keyed round](../decisions/repair-under-load.md). The limit is that of a machine whose sockets are cheap and whose cores are faster: Lumen's own standard run gets about 600,000 there.
+- The tail is the machines' steal time. A client waits for two of three homes, so one slow server is hidden, but a slow load machine is not.
+- A catch-up runs on the restarted node's event loop, beside the live writes. That loop ran or waited for a CPU for 86% of the time.

@@ -1,7 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -16,6 +14,6 @@ class GenerationMutationSeedsTest {
         "GENERATIONS_BELOW_FEATURE_LEVEL"
       })
   void randomSeedsDetect(Mutation mutation) {
-    assertThat(MutantSeeds.findFirstViolation(mutation)).isNotEqualTo(Invariant.LIVENESS);
+    MutantSeeds.assertSafetyViolation(mutation);
   }
 }

@@ -1,7 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -10,6 +8,6 @@ class MergeMutationSeedsTest {
   @ParameterizedTest
   @EnumSource(names = {"EARLIER_VALUE_WINS", "NO_WRITE_BACK_AFTER_RECOVERY"})
   void randomSeedsDetect(Mutation mutation) {
-    assertThat(MutantSeeds.findFirstViolation(mutation)).isNotEqualTo(Invariant.LIVENESS);
+    MutantSeeds.assertSafetyViolation(mutation);
   }
 }

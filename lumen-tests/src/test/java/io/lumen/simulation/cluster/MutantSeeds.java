@@ -3,6 +3,7 @@ package io.lumen.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 
@@ -15,13 +16,26 @@ final class MutantSeeds {
 
   /** Returns the invariant that the first failing seed breaks. That seed must pass unmutated. */
   static Invariant findFirstViolation(Mutation mutation) {
+    return findFirstViolation(mutation, _ -> true);
+  }
+
+  /** Skips seeds that break only liveness, which a removed safety rule can do as well. */
+  static void assertSafetyViolation(Mutation mutation) {
+    findFirstViolation(
+        mutation,
+        failure ->
+            !(failure instanceof Invariant.Violation violation
+                && violation.getInvariant() == Invariant.LIVENESS));
+  }
+
+  private static Invariant findFirstViolation(Mutation mutation, Predicate<Throwable> isCounted) {
     Optional<SeedRun.Result> detection =
         mutation.applyDuring(
             () ->
                 LongStream.rangeClosed(1, MAX_SEED)
                     .boxed()
                     .gather(Gatherers.mapConcurrent(THREAD_COUNT, seed -> SeedRun.run(seed, false)))
-                    .filter(result -> result.failure() != null)
+                    .filter(result -> result.failure() != null && isCounted.test(result.failure()))
                     .findFirst());
 
     assertThat(detection).isPresent();

@@ -1,7 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -11,6 +9,6 @@ class QuorumMutationSeedsTest {
   @EnumSource(
       names = {"NO_FSYNC", "NO_READ_WRITE_BACK", "NO_DURABLE_ONLY_READS", "VOTE_WITHOUT_CAPACITY"})
   void randomSeedsDetect(Mutation mutation) {
-    assertThat(MutantSeeds.findFirstViolation(mutation)).isNotEqualTo(Invariant.LIVENESS);
+    MutantSeeds.assertSafetyViolation(mutation);
   }
 }
