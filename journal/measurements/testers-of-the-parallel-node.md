@@ -23,3 +23,8 @@ A reviewer (a model) read every changed test line since 6d7011b8.
 
 `CopyMutationSeedsTest` then failed at 2d60cc09: with one copy source, seed 45 broke liveness before seed 46 broke P2. Its key had two values, and its third home was half reachable, so the mutated copy is the probable cause; unmutated, the seed passes.
 The search for a safety violation now skips such seeds, and must still find one within 400.
+A second reviewer found that slightly looser, with no promise weakened. It also found the cut-off checker's exceptions **wider than the manual**, which is not corrected yet:
+
+- One home that gets a losing value after a higher version excuses it, where the known issue needs two. That now includes a higher version earlier in the same frame.
+- Any change of homes, or any home that is `DOWN` or lost, excuses a losing value, even if a rejecting home survives.
+- One abstention excuses a failure of any cause.
