@@ -100,6 +100,23 @@ class MissedRecoveryTest extends RecoveryFixture {
     assertKeysAreMerged();
   }
 
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void directoryRejoinsBeforeItHasWrittenBack() {
+    loseKeys(Kind.EVICTED, 6, false);
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules =
+        holds.hold(
+            List.of(returningNode.getAddress()), cluster.getAddresses(), FrameType.WRITE_BACK);
+    returningNode.start();
+    runForSeconds(40);
+
+    assertThat(cluster.isVotingInLatestRing(returningNode)).isTrue();
+    holds.release(rules);
+    runForSeconds(60);
+    assertKeysAreMerged();
+  }
+
   /** Expected to fail: a limit that no design removes. In the control, the key is reset instead. */
   @ParameterizedTest(name = "isControl={0}")
   @ValueSource(booleans = {false, true})
