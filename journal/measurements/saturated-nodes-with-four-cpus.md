@@ -2,6 +2,21 @@
 
 Status: current.
 
+## Parallel phases at 2d60cc09
+
+2d60cc09 against 358eb0c, alternately and the old build first, on a 32-core EPYC VM that ran nothing else, on a shared host; 20 CPUs for each build's own `bench`. TLS, 2 M meters, logs in memory, default clients.
+No run had an error. The runs ended before the first keyed repair round of changing records, which starts 240 s after a node's start.
+
+    with_ram_disk measure_cores --rounds 1 --warmup 25 --duration 20 --rate 0 BUILD/bin/lumen
+
+| Build | M writes/s | Thousands per server CPU-second | Write p50; p99, ms | Read p99, ms | Third replica's share | Steal, CPU-seconds |
+|---|---|---|---|---|---|---|
+| Old | 2.14, 2.35, 2.28 | 699, 759, 733 | 25, 24, 25; 39, 36, 39 | 116, 67, 65 | 0.995, 1, 0.992 | 0.5, 0.1, 0.1 |
+| New | 4.38, 3.76, 3.93 | 563, 487, 497 | 13, 15, 14; 20, 24, 23 | 25, 30, 28 | 1, 1, 1 | 0.2, 6.6, 1.4 |
+
+The ratio of the medians is **1.72**, against a goal of 2.5, and **a write costs 47% more server CPU**. The first and third old runs do not count by the 99.9% rule; against the second alone, the ratio is 1.67.
+The first new node used about 2.5 of its 4 CPUs: 0.9 for the event loop and 1.5 for the workers. `bench` used 6.9 to 7.9 cores, against 4.7 to 4.9 for the old build.
+
 ## Parallel phases
 
 b162d23a without an AOT cache against 358eb0c, alternately, on 20 CPUs of a shared Xeon VM, 8 of them for `bench`. TLS, 2 M meters, logs in memory. The runs are short: 6 s after 13 s with

@@ -16,6 +16,26 @@ Status: current.
 
 All three goals are missed, and one new run missed the 25 ms for reads.
 
+## The standard run at 2d60cc09
+
+2d60cc09 against 358eb0c, alternately and the old build first, on a 32-core EPYC VM that ran nothing else, on a shared host. The setup is as above, with 60 s measured after 120 s of warm-up.
+Every run reached 1 M writes/s without an error, with at most 0.25 CPU-seconds of steal.
+
+    with_ram_disk measure_one_machine --lumen BUILD/bin/lumen standard:1000000
+
+| Build | Thousands of writes per server CPU-second | Write p50, ms | Client cores | Paused node's write p99; read p99, ms | Commit, ms |
+|---|---|---|---|---|---|
+| Old | 523, 527, 455 | 13.1, 13.1, 13.8 | 2.89, 2.89, 3.50 | 23, 21, **34**; 24, 23, **37** | 1.27, 1.24, 1.37 |
+| New | 594, 433, 480 | 8.6, 10.0, 9.5 | 2.05, 2.51, 2.36 | 18, **30**, 19; **35, 51, 27** | 1.28, 1.72, 1.53 |
+| Ratio of the medians (goal) | **0.92** (1.5) | 0.73 (0.55) | 0.82 (0.6) | | |
+
+All three goals are missed. Every new run missed the 25 ms for reads, and one missed it for writes.
+
+- **The runs show neither a gain nor a loss in server CPU.** The ratios of the pairs are 1.13, 0.82 and 1.06. In the last three runs (new, old, new), both builds' servers and clients used more CPU than before.
+  That suggests other load on the host, which was not verified.
+- **The measured interval excludes the keyed repair round of changing records.** That round first starts 240 s after a node's start, and each new run ended within 207 s, setup included.
+  A node that runs longer also pays for that round.
+
 ## 1,000 small nodes
 
 One run of the tarball of 14e5db3c on 32 cores, with logs on the disk. `cluster start --nodes 1000 --profile small` took 110 s and 51 GB. Then at once:
