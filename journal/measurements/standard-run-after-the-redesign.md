@@ -44,3 +44,10 @@ One run of the tarball of 14e5db3c on 32 cores, with logs on the disk. `cluster 
 
 It reached 53,989 writes/s, with 6,021 errors in the warm-up and 690 after it, no wrong answer and no `DOWN` verdict. Write p50 was 1.8 s and p99 4.9 s. The nodes used 28 cores, and a commit took 15 ms.
 358eb0c had 2.0 M errors and 44% of the rate on another such machine; it was not repeated here. The goal, no error and a p99 under 1 s, is missed.
+
+## 1,000 small nodes at 2d60cc09
+
+The same commands, once, on an otherwise idle 32-core Xeon VM with 4 s of steal time. The start took 117 s and 58 GB. It reached 53,998 writes/s, with **14,703 errors in the warm-up** and 130 after it, no wrong answer and no `DOWN` verdict.
+Write p50 was 0.96 s and p99 5.4 s. The nodes used 28 cores, and a commit took 15 ms. So the median halved, the cold start got worse, and the goal is still missed. The earlier run was on another processor.
+
+The rolling upgrade from 358eb0c to 422786cd passed, with 480,000 checked writes (`upgrade_node_by_node` of `scripts/test-upgrade`).
