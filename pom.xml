@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.lumen</groupId>
   <artifactId>lumen-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Lumen</name>
   <description>A masterless key-value store for the latest reading of each smart meter.</description>

@@ -2,7 +2,7 @@
 <!-- Apart from lumen-tests, to keep Kafka's server jars off the class path of its node processes. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>io.lumen</groupId><artifactId>lumen-parent</artifactId><version>0.3.0</version></parent>
+  <parent><groupId>io.lumen</groupId><artifactId>lumen-parent</artifactId><version>0.4.0</version></parent>
   <artifactId>lumen-kafka-tests</artifactId>
 
   <dependencies>

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.lumen</groupId>
   <artifactId>lumen-peer-cassandra</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
 
   <dependencies>
     <dependency><groupId>org.apache.cassandra</groupId><artifactId>cassandra-all</artifactId><version>5.0.9</version></dependency>

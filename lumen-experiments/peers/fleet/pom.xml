@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.lumen</groupId>
   <artifactId>lumen-peer-fleet</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
 
   <dependencies>
     <dependency><groupId>org.apache.cassandra</groupId><artifactId>java-driver-core</artifactId><version>4.19.4</version></dependency>
