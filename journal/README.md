@@ -438,7 +438,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A rolled-back node voted past a witness that was starting too](bugs/restart/rolled-back-node-passes-restarted-witness.md): fixed
 - [A rolled-back node voted past a witness behind a broken link](bugs/restart/rolled-back-node-votes.md): fixed
 - [A started snapshot made the intact node give up its disk](bugs/restart/snapshot-discredits-intact-node.md): fixed
-- [A stopping node logs a stack trace for a connection that it has just accepted](bugs/restart/stopping-node-logs-a-rejected-connection.md): open
+- [A stopping node logs a stack trace for a connection that it has just accepted](bugs/restart/stopping-node-logs-a-rejected-connection.md): fixed
 
 ## bugs/reviews
 

@@ -157,7 +157,8 @@ public final class NodeProcess implements AutoCloseable {
         HeartbeatThread.start(new Address(bindAddress.getHostAddress(), address.port()), access);
     closeActions.push(heartbeat::close);
     EventLoop handshakeLoop = NettyNetwork.startEventLoop("lumen-handshake");
-    closeActions.push(() -> NettyNetwork.stopEventLoop(handshakeLoop));
+    var listeners = new TcpListeners(eventLoop, handshakeLoop, bindAddress, access, admission);
+    closeActions.push(listeners::stopHandshakeLoop);
     var network =
         new NettyNetwork(eventLoop, handshakeLoop, bindAddress, access.getPeerCredentials());
     var environment =
@@ -180,7 +181,6 @@ public final class NodeProcess implements AutoCloseable {
     runOnEventLoop(() -> credentials.startChecks(scheduler));
     credentialsReload = credentials::reloadCredentials;
 
-    var listeners = new TcpListeners(eventLoop, handshakeLoop, bindAddress, access, admission);
     ClientPorts ports = openPorts(node, plan, listeners, address, access);
     heartbeat.setReceiver(node.getMembership()::onDatagram);
     node.startGossip();

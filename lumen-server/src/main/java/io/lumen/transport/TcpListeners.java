@@ -4,6 +4,7 @@ import io.lumen.access.AccessControl;
 import io.lumen.access.Port;
 import io.lumen.network.ChannelHandoff;
 import io.lumen.network.DeadConnectionDetector;
+import io.lumen.network.NettyNetwork;
 import io.lumen.network.NettyScheduler;
 import io.lumen.network.Scheduler;
 import io.netty.bootstrap.ServerBootstrap;
@@ -19,6 +20,8 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -33,6 +36,7 @@ public final class TcpListeners {
   private final InetAddress bindAddress;
   private final AccessControl access;
   private final ConnectionAdmission admission;
+  private final List<Channel> listeners = new ArrayList<>();
 
   public TcpListeners(
       EventLoop eventLoop,
@@ -89,7 +93,17 @@ public final class TcpListeners {
               .formatted(bindAddress.getHostAddress(), portNumber, binding.cause().getMessage()),
           binding.cause());
     }
+    listeners.add(listener);
     return listener;
+  }
+
+  /**
+   * Closes every port, and only then stops {@code handshakeLoop}, which rejects an accepted channel
+   * once its shutdown has begun. Blocks, so call it from a thread other than the two loops.
+   */
+  public void stopHandshakeLoop() {
+    listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+    NettyNetwork.stopEventLoop(handshakeLoop);
   }
 
   private void startHandshake(

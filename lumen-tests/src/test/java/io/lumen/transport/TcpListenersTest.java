@@ -42,7 +42,9 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Real sockets between a listener and a {@link NettyNetwork}, each with threads of its own. */
 @Timeout(120)
@@ -187,6 +191,47 @@ class TcpListenersTest {
     assertThat(events).isEmpty();
     loopRelease.complete(true);
     assertThat(events.take()).isEqualTo(OPENED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Port.class)
+  void registersAConnectionThatIsAcceptedDuringTheStop(Port port) throws Exception {
+    var admission = new ConnectionAdmission(budget, new NettyScheduler(serverLoop));
+    var listeners =
+        new TcpListeners(serverLoop, serverHandshakeLoop, LOOPBACK, AccessControl.OPEN, admission);
+    Map<Port, Channel> listenerByPort = new EnumMap<>(Port.class);
+    for (Port openedPort : Port.values()) {
+      listenerByPort.put(openedPort, listeners.listen(openedPort, 0, _ -> {}));
+    }
+    var accepted = new CompletableFuture<Boolean>();
+    var registered = new CompletableFuture<Boolean>();
+    var acceptBlocker =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object channel) {
+            accepted.complete(true);
+            loopRelease.join();
+            context.fireChannelRead(channel);
+            registered.complete(((Channel) channel).isRegistered());
+          }
+        };
+    Channel listener = listenerByPort.get(port);
+    serverHandshakeLoop.submit(() -> listener.pipeline().addFirst(acceptBlocker)).sync();
+
+    try (var socket = new Socket()) {
+      socket.connect(listener.localAddress());
+      accepted.get();
+      Thread stopThread = Thread.ofPlatform().start(listeners::stopHandshakeLoop);
+      while (stopThread.getState() != Thread.State.WAITING) {
+        Thread.sleep(1);
+      }
+      loopRelease.complete(true);
+      stopThread.join();
+    }
+
+    assertThat(registered.get()).as("whether the accepted channel was registered").isTrue();
+    assertThat(listenerByPort.values()).noneMatch(Channel::isOpen);
+    assertThat(serverHandshakeLoop.isTerminated()).isTrue();
   }
 
   @Test
