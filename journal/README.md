@@ -211,7 +211,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/client
 
-- [A client gets `UNAVAILABLE` for seconds after a power cut of all nodes](bugs/client/client-unavailable-after-power-cut.md): open
+- [A client gets `UNAVAILABLE` for seconds after a power cut of all nodes](bugs/client/client-unavailable-after-power-cut.md): fixed
 - [One put during a large Java batch exhausted the heap](bugs/client/concurrent-put-fails-large-batch.md): fixed
 - [`connect` failed if its first seed was silent](bugs/client/connect-first-seed-down.md): fixed
 - [`connect` never succeeded at a round trip of 600 ms](bugs/client/connect-high-latency.md): fixed

@@ -1,6 +1,6 @@
 # A client gets `UNAVAILABLE` for seconds after a power cut of all nodes
 
-Status: open.
+Status: fixed.
 
 **Found by:** the cluster simulator, in seed 30298 on commit 8dc6d6c6. It was the only failure of seeds 30001 to 32000. Replay it on that commit with `scripts/simulate --first 30298 --trace`.
 
@@ -14,4 +14,6 @@ Status: open.
 
 **Experiment, not landed:** with a handshake timeout of 3 s in `Link.expire` as the only change to 8dc6d6c6, the seed passes, and the same read returns its value at 9.275507 s. A shorter timeout also ends the slow handshakes of overloaded nodes, which already time out when 200 clients start, and that effect was not measured.
 
-**Test:** `OpenBugsTest.powerCutDuringAHandshakeKeepsAClientUnavailable`, expected to fail, cuts the power of three paused homes while a client connects. The checker is unchanged.
+**Fix:** commit a22c9aa2 sends TCP keepalives from the handshake on, so a restarted machine resets the half-open connection.
+
+**Test:** `DeadProxyTest.powerCutDuringAHandshakeFailsNoLaterWrite` cuts the power of three paused homes while a client connects. The checker is unchanged.

@@ -21,3 +21,5 @@ So the address would have to answer while its process is stopped. The retry of [
 
 The wrong guess was that the default period of 60 s was the cause. In GLIDE's debug log, a refresh begins and is still in progress seconds later, and no new map follows;
 it seems to wait for the frozen node. The manual gives the third setting.
+
+**Tests.** `StockClientBugsIT` has an expected-to-fail case for each of Jedis, node-redis and GLIDE, with a control that succeeds beside the same failed node.

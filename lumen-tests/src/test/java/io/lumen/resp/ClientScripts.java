@@ -6,21 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 
 /** Runs programs in the directory of the client scripts. */
 final class ClientScripts {
   private ClientScripts() {}
 
-  /** Installs node-redis from the lock file, unless it is installed. */
-  static void installNodeRedis() throws IOException, InterruptedException {
+  /** Installs the packages of the lock file, unless they were installed after its last change. */
+  static void installNodePackages() throws IOException, InterruptedException {
     // The lock serializes the test JVMs, because concurrent installations delete each other.
     var manifest = StockClient.SCRIPT_DIRECTORY.resolve("package.json");
     try (var channel = FileChannel.open(manifest, StandardOpenOption.WRITE);
         var _ = channel.lock()) {
-      if (!Files.exists(StockClient.SCRIPT_DIRECTORY.resolve("node_modules/.package-lock.json"))) {
-        runProgram("", "npm", "ci", "--no-audit", "--no-fund");
+      // lastModified is 0 for a missing file.
+      if (manifest.resolveSibling("node_modules/.package-lock.json").toFile().lastModified()
+          < manifest.resolveSibling("package-lock.json").toFile().lastModified()) {
+        runProgram("", "npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund");
       }
     }
   }

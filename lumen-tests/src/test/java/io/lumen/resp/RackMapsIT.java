@@ -32,7 +32,7 @@ class RackMapsIT {
 
   @Test
   void clientsUseOneRackAndSurviveItsLoss(@TempDir Path directory) throws Exception {
-    ClientScripts.installNodeRedis();
+    ClientScripts.installNodePackages();
     List<StockClient> clients = new ArrayList<>();
     var options = ClusterOptions.onFreePorts(CLUSTER_SIZE).withSmallProfile();
     try (var cluster = LocalCluster.start(directory, options)) {

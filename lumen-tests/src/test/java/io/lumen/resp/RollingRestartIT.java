@@ -43,7 +43,7 @@ class RollingRestartIT {
 
   @Test
   void clientsHaveNoErrorWhileEveryNodeRestarts(@TempDir Path directory) throws Exception {
-    ClientScripts.installNodeRedis();
+    ClientScripts.installNodePackages();
     var options = ClusterOptions.onFreePorts(CLUSTER_SIZE).withSmallProfile();
     try (var cluster = LocalCluster.start(directory, options);
         var lettuce = connect(Library.LETTUCE, cluster);

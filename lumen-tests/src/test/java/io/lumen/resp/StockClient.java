@@ -75,6 +75,13 @@ record StockClient(String name, Function<List<String>, String> sender, Runnable 
     };
   }
 
+  /**
+   * Valkey GLIDE is no {@link Library}, because only its cluster client's known issue is tested.
+   */
+  static StockClient connectGlide(int port) throws IOException {
+    return startDriver("GLIDE-cluster", "node", "glide_driver.js", "" + port);
+  }
+
   /** Returns the reply's elements separated by spaces, or "error: " and the library's message. */
   String call(String command) {
     try {

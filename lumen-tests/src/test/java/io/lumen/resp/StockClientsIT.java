@@ -47,7 +47,7 @@ class StockClientsIT {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    ClientScripts.installNodeRedis();
+    ClientScripts.installNodePackages();
     cluster = LocalCluster.start(directory, ClusterOptions.onFreePorts(3));
     port = cluster.getNode("node-0").respPort();
   }

@@ -29,7 +29,7 @@ class TlsExamplesIT {
         Files.readString(Path.of(System.getProperty("lumen.checkout"), "docs/clients/tls.md"));
     List<MatchResult> examples = CODE_BLOCK.matcher(manual).results().toList();
     assertThat(examples).hasSize(7);
-    ClientScripts.installNodeRedis();
+    ClientScripts.installNodePackages();
     Path credentials = directory.resolve("credentials");
     new CredentialsWriter(credentials, List.of(), Duration.ofDays(1)).createCluster();
     ClusterOptions options = ClusterOptions.onFreePorts(3).withCredentials(credentials, false);
