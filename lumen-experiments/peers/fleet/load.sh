@@ -10,9 +10,10 @@ kit_directory=$(dirname "$(realpath "$0")")
 workload_options=(--reorder-percent 0 --hot-percent 0)
 
 # The clients precede Lumen on the class path, so that the Cassandra driver gets its own version of Netty.
+# With Jedis's default buffer of 8 KiB, Valkey gets a pipeline in more parts, and syncs after each.
 run_class() {
   exec "$("$kit_directory/lumen/bin/find-jdk")/bin/java" -Xms2g -Xmx8g -XX:+UseZGC -XX:+AlwaysPreTouch \
-    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djedis.bufferSize.output=131072 \
     -Djavax.net.ssl.trustStore="$kit_directory/credentials/trust.p12" -Djavax.net.ssl.trustStorePassword=public \
     -cp "$kit_directory/classes:$kit_directory/clients/*:$kit_directory/lumen/lib/*" \
     "io.lumen.experiments.peers.fleet.$1" "${@:2}"
