@@ -379,7 +379,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A recovery became final although a running node held records that it had not merged](bugs/recovery/recovery-ends-beside-returned-records.md): fixed
 - [A recovery ignored a copied home if an empty replacement had its name](bugs/recovery/recovery-ignores-copy-beside-replacement.md): fixed
 - [A recovery discarded the records of lost homes that had returned](bugs/recovery/recovery-ignores-returned-home.md): fixed
-- [A returning directory can vote before it has written its records back](bugs/recovery/rejoin-precedes-write-back.md): open
+- [A returning directory can vote before it has written its records back](bugs/recovery/rejoin-precedes-write-back.md): fixed
 - [A replaced directory discards the last copy of its records](bugs/recovery/replaced-directory-drops-last-copy.md): fixed
 - [A replaced directory rejoined with its records at its successor's address](bugs/recovery/replaced-directory-rejoins.md): fixed
 - [A restart restored a dropped partition, and undid writes after a recovery](bugs/recovery/restart-restores-dropped-partition.md): fixed

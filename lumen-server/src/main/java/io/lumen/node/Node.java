@@ -202,7 +202,7 @@ public final class Node implements StatusSource {
             membership.getLocalProblems(),
             new SuspectRecords(context, config.name(), config.discardsSuspectRecords()),
             this::onRingChanged);
-    copyChecker = new CopyChecker(context, voting, links, startupCheck);
+    copyChecker = new CopyChecker(context, voting, links, startupCheck, ringLearner);
     ringChanger =
         new RingChanger(
             context,

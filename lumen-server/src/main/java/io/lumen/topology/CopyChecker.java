@@ -29,8 +29,8 @@ import java.util.concurrent.TimeUnit;
  * Tells a proposer, before a ring change begins, whether this node could complete its copy: it
  * reaches two sources of each replica set, and has the capacity for their records.
  *
- * <p>A joining node also waits here for its future witnesses. It can then vote as soon as the joint
- * epoch needs its vote.
+ * <p>A joining node also waits here for its {@link RecordWriteBack}, and for its future witnesses.
+ * It can then vote as soon as the joint epoch needs its vote.
  *
  * <p>Invariant: a member regains a partition only when it has dropped its earlier records, and has
  * thereby requested the erasure of those that were deleted meanwhile.
@@ -46,15 +46,21 @@ public final class CopyChecker {
   private final VotingState voting;
   private final PeerLinks links;
   private final StartupCheck startupCheck;
+  private final RingLearner learner;
   private final List<Check> pendingChecks = new ArrayList<>();
   private String lastFailure = "";
 
   public CopyChecker(
-      NodeContext context, VotingState voting, PeerLinks links, StartupCheck startupCheck) {
+      NodeContext context,
+      VotingState voting,
+      PeerLinks links,
+      StartupCheck startupCheck,
+      RingLearner learner) {
     this.context = context;
     this.voting = voting;
     this.links = links;
     this.startupCheck = startupCheck;
+    this.learner = learner;
   }
 
   /** Replies OK, or OVERLOADED or UNAVAILABLE with the reason. */
@@ -191,7 +197,9 @@ public final class CopyChecker {
       boolean canVote =
           canAdopt && (voting.isVerified() || startupCheck.pollWitnesses(sourceDiskIds));
       boolean isExpired = context.scheduler.getNanos() - startNanos > TIMEOUT_NANOS;
-      boolean isReady = hasSources && canVote && hasDroppedEarlierRecords(ranges, proposerEpoch);
+      boolean isDelayed = learner.delaysJoin(proposerEpoch);
+      boolean isReady =
+          hasSources && canVote && !isDelayed && hasDroppedEarlierRecords(ranges, proposerEpoch);
       if (!(isReady || isExpired) || !pendingChecks.remove(this)) {
         return;
       }
@@ -203,10 +211,14 @@ public final class CopyChecker {
                     .map(StoreUsage::merge)
                     .reduce(StoreUsage.ZERO, StoreUsage::add));
         sendReply(shortage.isEmpty() ? Status.OK : Status.OVERLOADED, shortage);
+      } else if (!canAdopt || (isDelayed && context.currentRing.getEpoch() < proposerEpoch)) {
+        sendReply(Status.UNAVAILABLE, "has not adopted epoch " + proposerEpoch);
+      } else if (isDelayed) {
+        sendReply(
+            Status.UNAVAILABLE,
+            "is still writing back the records that a recovery may have missed");
       } else if (hasSources && canVote) {
         sendReply(Status.UNAVAILABLE, "is still discarding the records of its former partitions");
-      } else if (!canAdopt) {
-        sendReply(Status.UNAVAILABLE, "has not adopted epoch " + proposerEpoch);
       } else {
         List<String> silentSources =
             sourceDiskIds.stream()

@@ -47,6 +47,9 @@ final class RecordWriteBack {
   private final BackgroundBudget budget;
   private final BitSet markedPartitions;
 
+  /** The partitions whose write-back has failed in this run because a home refused a record. */
+  private final BitSet refusedPartitions = new BitSet();
+
   /** The homes with an unanswered request. They are skipped, and get the records by repair. */
   private final Set<Long> busyDiskIds = new HashSet<>();
 
@@ -71,6 +74,14 @@ final class RecordWriteBack {
   boolean isPending(ReplicaSet set) {
     return set.ranges().stream()
         .anyMatch(it -> !markedPartitions.get(it.first(), it.last() + 1).isEmpty());
+  }
+
+  /**
+   * Returns whether a marked partition remains whose homes have refused no record. The others must
+   * not delay a join, because full homes may need that join for their capacity.
+   */
+  boolean delaysJoin() {
+    return markedPartitions.stream().anyMatch(partition -> !refusedPartitions.get(partition));
   }
 
   /** Call it in the commit that stores {@code next}. */
@@ -128,18 +139,18 @@ final class RecordWriteBack {
     context.committer.requestCommit();
   }
 
-  /** Returns whether the home has acknowledged the records, and has refused none of them. */
-  private static boolean isStored(@Nullable Frame reply) {
+  /** Returns whether {@code reply} is a vote that lists a record that the home refused. */
+  private static boolean hasRefusedRecord(@Nullable Frame reply) {
     if (reply == null || reply.status() != Status.OK) {
       return false;
     }
     for (var exceptions = new ByteSource(reply.body()); exceptions.hasRemaining(); ) {
       exceptions.getUnsignedShort();
       if (exceptions.getUnsignedByte() == OutcomeCodes.encodeOutcome(Outcome.OVERLOADED)) {
-        return false;
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
   /** The records of one interval, for the homes of one replica set. */
@@ -157,6 +168,7 @@ final class RecordWriteBack {
     int pendingMask;
     int storedMask;
     boolean hasEnded;
+    boolean hasRefusal;
 
     Step(ReplicaSet set, long from) {
       this.set = set;
@@ -214,11 +226,14 @@ final class RecordWriteBack {
               frames.get(frameIndex).toBuffer(),
               (link, reply) -> {
                 busyDiskIds.remove(diskId);
+                boolean isRefused = hasRefusedRecord(reply);
+                boolean isStored = reply != null && reply.status() == Status.OK && !isRefused;
+                hasRefusal |= isRefused;
                 boolean isLastFrame = frameIndex == frames.size() - 1;
-                if (!isLastFrame && isStored(reply) && link.isEstablished()) {
+                if (!isLastFrame && isStored && link.isEstablished()) {
                   sendFrame(homeIndex, frameIndex + 1);
                 } else {
-                  recordResult(homeIndex, isLastFrame && isStored(reply));
+                  recordResult(homeIndex, isLastFrame && isStored);
                 }
               });
     }
@@ -237,6 +252,9 @@ final class RecordWriteBack {
     }
 
     void skipRange() {
+      if (hasRefusal) {
+        refusedPartitions.set(Positions.getPartition(from), Positions.getPartition(rangeEnd));
+      }
       position = rangeEnd;
       step = null;
     }

@@ -124,6 +124,17 @@ public final class RingLearner {
     return writeBack.isPending();
   }
 
+  /**
+   * Returns whether this node must not receive partitions in a change that follows {@code epoch}:
+   * it is outside the ring and must write records back, or has records and has not adopted that
+   * epoch, which may follow a recovery.
+   */
+  boolean delaysJoin(int epoch) {
+    return context.currentRing.getEpoch() < epoch
+        ? context.store.getRecordCount() > 0
+        : context.currentRing.findSelf() == null && writeBack.delaysJoin();
+  }
+
   /** Puts the stored ring, if there is one, into effect. */
   public void loadRing() {
     byte[] stored = context.store.getMetadata(METADATA_KEY);

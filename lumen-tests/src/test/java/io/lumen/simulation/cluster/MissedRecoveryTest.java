@@ -44,6 +44,7 @@ class MissedRecoveryTest extends RecoveryFixture {
 
   private List<byte[]> keys;
   private SimulatedNode returningNode;
+  private String oldValuePrefix = "old meter";
 
   @ParameterizedTest(name = "{0}, nodeCount={1}, isCopy={2}")
   @CsvSource({
@@ -100,10 +101,10 @@ class MissedRecoveryTest extends RecoveryFixture {
     assertKeysAreMerged();
   }
 
-  /** Expected to fail: passes while this known issue exists. */
-  @Test
-  void directoryRejoinsBeforeItHasWrittenBack() {
-    loseKeys(Kind.EVICTED, 6, false);
+  @ParameterizedTest
+  @EnumSource(names = {"LOST", "EVICTED", "REPLACED", "DAMAGED"})
+  void directoryRejoinsOnlyAfterItHasWrittenBack(Kind kind) {
+    loseKeys(kind, 6, false);
     var holds = new FrameHolds(cluster);
     List<FrameRule> rules =
         holds.hold(
@@ -111,8 +112,42 @@ class MissedRecoveryTest extends RecoveryFixture {
     returningNode.start();
     runForSeconds(40);
 
-    assertThat(cluster.isVotingInLatestRing(returningNode)).isTrue();
+    assertThat(getRing().findMember(returningNode.getDiskId())).isNull();
+    assertThat(returningNode.getNode().getActivity()).contains("is still writing back");
     holds.release(rules);
+    assertWithinSeconds(60, () -> cluster.isVotingInLatestRing(returningNode));
+    runForSeconds(60);
+    assertKeysAreMerged();
+  }
+
+  /** Until it has the ring after the recovery, it has marked no partition. */
+  @Test
+  void directoryRejoinsOnlyAfterItHasAdoptedTheRing() {
+    loseKeys(Kind.EVICTED, 9, true);
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules =
+        holds.drop(returningNode, FrameType.ANNOUNCE_RING, FrameType.GET_TOPOLOGY);
+    int epoch = getRing().getEpoch();
+    returningNode.start();
+    runForSeconds(20);
+
+    assertThat(getRing().getEpoch()).isEqualTo(epoch);
+    holds.release(rules);
+    assertWithinSeconds(60, () -> cluster.isVotingInLatestRing(returningNode));
+  }
+
+  /** The join may be what gives the homes their capacity, so it must not wait for that. */
+  @Test
+  void directoryRejoinsAndKeepsItsRecordsIfFullHomesRefuseThem() {
+    oldValuePrefix = "x".repeat(30_000);
+    loseKeys(Kind.EVICTED, 6, false);
+    List<SimulatedNode> homes = listHomes(keys.getFirst());
+    homes.forEach(it -> it.getDisk().setFull(true));
+    returningNode.start();
+
+    assertWithinSeconds(60, () -> cluster.isVotingInLatestRing(returningNode));
+    assertThat(keys).anyMatch(key -> inspectRecord(homes.getLast(), key).getSequence(0) < 0);
+    homes.forEach(it -> it.getDisk().setFull(false));
     runForSeconds(60);
     assertKeysAreMerged();
   }
@@ -286,7 +321,7 @@ class MissedRecoveryTest extends RecoveryFixture {
   }
 
   private RecordList createOldRecords() {
-    return createRecords(keys.subList(1, keys.size()), OLD_SEQUENCE, "old meter")
+    return createRecords(keys.subList(1, keys.size()), OLD_SEQUENCE, oldValuePrefix)
         .add(keys.getFirst(), OLD_SEQUENCE, DELETED_VALUE);
   }
 
@@ -297,6 +332,6 @@ class MissedRecoveryTest extends RecoveryFixture {
     assertHomesHold(
         new RecordList().add(keys.get(1), SWAP_GENERATION, 1, "new meter".getBytes(UTF_8)));
     assertHomesHold(new RecordList().add(keys.get(2), OLD_SEQUENCE, "other value".getBytes(UTF_8)));
-    assertHomesHold(createRecords(keys.subList(3, keys.size()), OLD_SEQUENCE, "old meter"));
+    assertHomesHold(createRecords(keys.subList(3, keys.size()), OLD_SEQUENCE, oldValuePrefix));
   }
 }
