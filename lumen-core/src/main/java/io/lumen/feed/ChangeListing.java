@@ -30,7 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeListing {
   private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(1);
-  private static final long MIN_GRACE_NANOS = MILLISECONDS.toNanos(20);
+
+  /**
+   * The first attempt waits twice this long for the last home, which covers its queue of listings.
+   * An omitted home lists the interval again in the next round, and each of those keys is read.
+   */
+  private static final long MIN_GRACE_NANOS = MILLISECONDS.toNanos(50);
+
   private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(250);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Objects;
 
 /** A growable little-endian output buffer. {@link ByteSource} reads its variable-length fields. */
 public final class ByteSink {
@@ -68,6 +69,11 @@ public final class ByteSink {
   public ByteSink clear() {
     size = 0;
     return this;
+  }
+
+  /** Removes the content from {@code newSize} on. */
+  public void truncate(int newSize) {
+    size = Objects.checkIndex(newSize, size + 1);
   }
 
   /** Clears the sink and gives up its memory, which a pooled sink returns to {@link BufferPool}. */

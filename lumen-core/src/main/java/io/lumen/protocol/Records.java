@@ -495,16 +495,21 @@ public final class Records {
     return descriptor ^ (hasTrailer(descriptor) ? TRAILER_FLAG : 0);
   }
 
+  /** Returns the descriptor of the version entry of a record with {@code descriptor}. */
+  public static int computeVersionDescriptor(int descriptor) {
+    return (hasGenerationTrailer(descriptor) ? descriptor : clearTrailerFlag(descriptor))
+        & ~VALUE_LENGTH_MASK;
+  }
+
   /** Appends the record's version entry. */
   public static void appendVersion(ByteSink sink, ByteBuffer buffer, int offset) {
     int descriptor = buffer.getInt(offset);
-    boolean keepsTrailer = hasGenerationTrailer(descriptor);
-    sink.putInt((keepsTrailer ? descriptor : clearTrailerFlag(descriptor)) & ~VALUE_LENGTH_MASK);
+    sink.putInt(computeVersionDescriptor(descriptor));
     sink.put(
         buffer,
         offset + SEQUENCE_OFFSET,
         HEADER_BYTES - SEQUENCE_OFFSET + decodeKeyLength(descriptor));
-    if (keepsTrailer) {
+    if (hasGenerationTrailer(descriptor)) {
       sink.putLong(buffer.getLong(offset + decodeValueEnd(descriptor)));
     }
   }

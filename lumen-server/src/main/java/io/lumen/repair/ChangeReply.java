@@ -47,8 +47,7 @@ final class ChangeReply {
       if (!listedFingerprints.isEmpty()) {
         removeListedRecords(page);
       }
-      long pageBytes = IntStream.range(0, page.getCount()).mapToLong(page::getMaxSize).sum();
-      if (reply.getSize() + pageBytes > maxBytes) {
+      if (reply.getSize() + page.computeMaxBytes() > maxBytes) {
         return appendLowestPositions(page);
       }
       page.visitIndexes(true, index -> appendRecord(page, index));

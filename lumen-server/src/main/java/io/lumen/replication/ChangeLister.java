@@ -13,10 +13,8 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.GlobPattern;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
-import io.lumen.storage.RecordVisitor;
-import java.nio.ByteBuffer;
+import io.lumen.storage.ChangePage;
 
 /**
  * Answers LIST_CHANGES as one home. It keeps nothing for the consumer.
@@ -61,7 +59,7 @@ public final class ChangeLister {
     listings.addListing(call, new Reply(call, frame.copy()));
   }
 
-  private final class Reply implements ListingQueue.Listing, RecordVisitor {
+  private final class Reply implements ListingQueue.Listing {
     private final Call call;
     private final Frame frame;
     private final ChangeRequest request;
@@ -111,21 +109,25 @@ public final class ChangeLister {
 
     private void visitNextPartitions() {
       int firstPartition = Positions.getPartition(end);
-      int previousCount = visitedCount;
-      end =
-          context.store.visitChanges(
+      ChangePage page =
+          context.store.collectChanges(
               end,
               Math.min(
                   request.to(),
                   Positions.getStart(
                       Math.min(Partitions.COUNT, firstPartition + stepPartitionCount))),
               request.afterCommit(),
+              Long.MAX_VALUE,
               Math.min(MAX_STEP_RECORDS, request.maxCount() - visitedCount),
-              MAX_RECORD_BYTES - visitedBytes,
-              this);
+              MAX_RECORD_BYTES - visitedBytes);
+      end = page.getEnd();
+      int pageBytes = Math.toIntExact(page.computeMaxBytes());
+      visitedCount += page.getCount();
+      visitedBytes += pageBytes;
+      sink.ensureSpace(request.hasValues() ? pageBytes : 0);
+      page.visitIndexes(request.hasValues(), index -> appendEntry(page, index));
       int partitionCount = Positions.getPartition(end) - firstPartition;
-      int recordCount =
-          Math.max(visitedCount - previousCount, TARGET_STEP_RECORDS / MAX_STEP_GROWTH_FACTOR);
+      int recordCount = Math.max(page.getCount(), TARGET_STEP_RECORDS / MAX_STEP_GROWTH_FACTOR);
       stepPartitionCount = Math.max(1, partitionCount * TARGET_STEP_RECORDS / recordCount);
     }
 
@@ -141,18 +143,18 @@ public final class ChangeLister {
           });
     }
 
-    @Override
-    public void visit(ByteBuffer buffer, int offset, long commit) {
-      visitedCount++;
-      visitedBytes += Records.getSize(buffer, offset);
-      if (!pattern.matchesRecord(buffer, offset)) {
-        return;
-      } else if (request.hasValues()) {
-        Records.appendCopy(sink, buffer, offset);
+    private void appendEntry(ChangePage page, int index) {
+      int offset = sink.getSize();
+      if (request.hasValues()) {
+        page.appendRecord(index, sink);
       } else {
-        Records.appendVersion(sink, buffer, offset);
+        page.appendVersion(index, sink);
       }
-      requireCommit(commit);
+      if (pattern.matchesRecord(sink.getBuffer(), offset)) {
+        requireCommit(page.getRequiredCommit(index));
+      } else {
+        sink.truncate(offset);
+      }
     }
 
     private void requireCommit(long commit) {

@@ -44,26 +44,28 @@ public final class ChangePage {
 
   private final SlabAllocator allocator;
   private final Prefetcher prefetcher = new Prefetcher(GROUP_SIZE);
-  private long[] chunks = new long[0];
+  private long[] entries = new long[0];
   private long[] positions = new long[0];
   private int count;
   private long end;
+  private long openCommit;
 
   ChangePage(SlabAllocator allocator) {
     this.allocator = allocator;
   }
 
-  void clear() {
+  void clear(long newOpenCommit) {
+    openCommit = newOpenCommit;
     count = 0;
   }
 
   void addSlots(SubTable subTable, int[] slots, int slotCount) {
-    if (count + slotCount > chunks.length) {
-      chunks = Arrays.copyOf(chunks, 2 * (count + slotCount));
-      positions = Arrays.copyOf(positions, chunks.length);
+    if (count + slotCount > entries.length) {
+      entries = Arrays.copyOf(entries, 2 * (count + slotCount));
+      positions = Arrays.copyOf(positions, entries.length);
     }
     for (int index = 0; index < slotCount; index++) {
-      chunks[count + index] = Entries.getAddress(subTable.getEntry(slots[index]));
+      entries[count + index] = subTable.getEntry(slots[index]);
       positions[count + index] = subTable.getPosition(slots[index]);
     }
     count += slotCount;
@@ -88,13 +90,27 @@ public final class ChangePage {
 
   /** Returns an upper bound of a record's size, without reading it. */
   public int getMaxSize(int index) {
-    return allocator.getChunkBytesAt(chunks[index]);
+    return allocator.getChunkBytesAt(getChunk(index));
+  }
+
+  /** Returns an upper bound of the size of all records. */
+  public long computeMaxBytes() {
+    long byteCount = 0;
+    for (int index = 0; index < count; index++) {
+      byteCount += getMaxSize(index);
+    }
+    return byteCount;
+  }
+
+  /** Returns a commit that makes a record's version durable. */
+  public long getRequiredCommit(int index) {
+    return Entries.getRequiredCommit(entries[index], openCommit);
   }
 
   /** Keeps the records at the first {@code retainedCount} of the ascending {@code indexes}. */
   public void retainRecords(int[] indexes, int retainedCount) {
     for (count = 0; count < retainedCount; count++) {
-      chunks[count] = chunks[indexes[count]];
+      entries[count] = entries[indexes[count]];
       positions[count] = positions[indexes[count]];
     }
   }
@@ -112,26 +128,49 @@ public final class ChangePage {
     }
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // A sink wraps a whole array.
   public void appendRecord(int index, ByteSink sink) {
     if (allocator.isOffHeap()) {
-      long address = allocator.getNativeAddress(chunks[index]);
-      int size = Records.decodeSize(UnsafeApi.getInt(address));
-      long offset = BufferUtil.ARRAY_BASE_OFFSET + sink.reserve(size);
-      UnsafeApi.copyMemory(null, address, sink.getBuffer().array(), offset, size);
+      long address = allocator.getNativeAddress(getChunk(index));
+      appendBytes(address, Records.decodeSize(UnsafeApi.getInt(address)), sink);
     } else {
-      Records.appendCopy(sink, getBuffer(index), SlabAllocator.getOffset(chunks[index]));
+      Records.appendCopy(sink, getBuffer(index), SlabAllocator.getOffset(getChunk(index)));
     }
+  }
+
+  /** As {@link Records#appendVersion}. */
+  public void appendVersion(int index, ByteSink sink) {
+    if (!allocator.isOffHeap()) {
+      Records.appendVersion(sink, getBuffer(index), SlabAllocator.getOffset(getChunk(index)));
+      return;
+    }
+    long address = allocator.getNativeAddress(getChunk(index));
+    int descriptor = UnsafeApi.getInt(address);
+    int offset = sink.getSize();
+    appendBytes(address, Records.HEADER_BYTES + Records.decodeKeyLength(descriptor), sink);
+    sink.getBuffer().putInt(offset, Records.computeVersionDescriptor(descriptor));
+    if (Records.hasGenerationTrailer(descriptor)) {
+      sink.putLong(UnsafeApi.getLong(address + Records.decodeValueEnd(descriptor)));
+    }
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // A sink wraps a whole array.
+  private static void appendBytes(long address, int byteCount, ByteSink sink) {
+    long offset = BufferUtil.ARRAY_BASE_OFFSET + sink.reserve(byteCount);
+    UnsafeApi.copyMemory(null, address, sink.getBuffer().array(), offset, byteCount);
   }
 
   public long hashVersion(int index, KeyedHash hash) {
     return allocator.isOffHeap()
-        ? hash.hashVersion(this, allocator.getNativeAddress(chunks[index]), NATIVE_ACCESS)
-        : hash.hashVersion(getBuffer(index), SlabAllocator.getOffset(chunks[index]));
+        ? hash.hashVersion(this, allocator.getNativeAddress(getChunk(index)), NATIVE_ACCESS)
+        : hash.hashVersion(getBuffer(index), SlabAllocator.getOffset(getChunk(index)));
+  }
+
+  private long getChunk(int index) {
+    return Entries.getAddress(entries[index]);
   }
 
   private ByteBuffer getBuffer(int index) {
-    return allocator.getBuffer(chunks[index]);
+    return allocator.getBuffer(getChunk(index));
   }
 
   private void prefetchRecords(int start, int groupEnd, boolean loadsValues) {
@@ -139,7 +178,7 @@ public final class ChangePage {
     for (int index = start; index < groupEnd; index++) {
       prefetcher.setRange(
           index - start,
-          allocator.getNativeAddress(chunks[index]),
+          allocator.getNativeAddress(getChunk(index)),
           Math.min(getMaxSize(index), maxBytes));
     }
     prefetcher.loadRanges(groupEnd - start);
@@ -151,7 +190,7 @@ public final class ChangePage {
   /** A record without a trailer loads its header again, which saves a branch. */
   private void prefetchTrailers(int start, int groupEnd) {
     for (int index = start; index < groupEnd; index++) {
-      long address = allocator.getNativeAddress(chunks[index]);
+      long address = allocator.getNativeAddress(getChunk(index));
       int descriptor = UnsafeApi.getInt(address);
       int valueEnd = Records.decodeValueEnd(descriptor);
       prefetcher.setLine(

@@ -150,54 +150,13 @@ final class IntervalQueries {
     visitInterval(from, to, createSlotVisitor(openCommit, visitor));
   }
 
-  /** See {@link RecordStore#visitChanges}. */
-  long visitChanges(
-      long from,
-      long to,
-      ChangeFilter filter,
-      long pendingCommit,
-      long maxRecords,
-      long maxBytes,
-      RecordVisitor visitor) {
-    ObjIntConsumer<SubTable> slotVisitor = createSlotVisitor(filter.openCommit(), visitor);
-    return findChanges(
-        from,
-        to,
-        filter,
-        pendingCommit,
-        maxRecords,
-        maxBytes,
-        (subTable, count) -> visitSlots(subTable, count, slotVisitor));
-  }
-
-  /** See {@link RecordStore#collectChanges}. */
+  /**
+   * See {@link RecordStore#collectChanges}. Chunk sizes count toward {@code maxBytes}, so it reads
+   * no record.
+   */
   ChangePage collectChanges(
       long from, long to, ChangeFilter filter, long pendingCommit, long maxRecords, long maxBytes) {
-    changePage.clear();
-    changePage.setEnd(
-        findChanges(
-            from,
-            to,
-            filter,
-            pendingCommit,
-            maxRecords,
-            maxBytes,
-            (subTable, count) -> changePage.addSlots(subTable, slots, count)));
-    return changePage;
-  }
-
-  /**
-   * Passes each sub-table to {@code receiver}, with the number of its changes in {@link #slots}.
-   * Chunk sizes count toward {@code maxBytes}, so it reads no record.
-   */
-  private long findChanges(
-      long from,
-      long to,
-      ChangeFilter filter,
-      long pendingCommit,
-      long maxRecords,
-      long maxBytes,
-      ObjIntConsumer<SubTable> receiver) {
+    changePage.clear(filter.openCommit());
     part.setTotals(to, 0, 0, 0);
     long position = table.skipEmptyPartitions(from);
     for (long slotCount = 0; position < part.end && slotCount < MAX_CHANGE_SCAN_SLOTS; ) {
@@ -227,11 +186,12 @@ final class IntervalQueries {
                 table::getChunkBytes);
         count = collectChangedSlots(subTable, position, part.end, filter);
       }
-      receiver.accept(subTable, count);
+      changePage.addSlots(subTable, slots, count);
       slotCount += subTable.getSlotCount();
       position = table.skipEmptyPartitions(subTable.getEnd());
     }
-    return Math.min(position, part.end);
+    changePage.setEnd(Math.min(position, part.end));
+    return changePage;
   }
 
   private ObjIntConsumer<SubTable> createSlotVisitor(long openCommit, RecordVisitor visitor) {

@@ -494,24 +494,14 @@ public final class RecordStore implements AutoCloseable {
   }
 
   /**
-   * Visits the records of {@code [from, end)} that a commit above {@code afterCommit} has changed,
-   * durable or not, and returns {@code end}. That is in {@code (from, to]}, and the next call
-   * resumes there. It reads no other record, and scans a bounded part of the index.
+   * Finds the records of {@code [from, end)} whose last change, durable or not, is above {@code
+   * afterCommit} and at or below {@code throughCommit}. The page's {@code end} is in {@code (from,
+   * to]}, and the next call resumes there. It reads no record, and scans a bounded part of the
+   * index.
    *
    * <p>It may repeat an unchanged record that cleaning has logged again. The records of one
    * position are exempt from the limits if they are the first. A pass over an interval lists every
    * change up to the {@link #getPublishedCommit} of its start; a crash reuses later numbers.
-   */
-  public long visitChanges(
-      long from, long to, long afterCommit, int maxRecords, int maxBytes, RecordVisitor visitor) {
-    ChangeFilter filter = createChangeFilter(afterCommit, Long.MAX_VALUE);
-    return intervals.visitChanges(
-        from, to, filter, getPendingCommit(), maxRecords, maxBytes, visitor);
-  }
-
-  /**
-   * Like {@link #visitChanges}, but reads only the index, and omits the records that a commit above
-   * {@code throughCommit} has changed again.
    */
   public ChangePage collectChanges(
       long from, long to, long afterCommit, long throughCommit, int maxRecords, int maxBytes) {

@@ -200,6 +200,18 @@ class AuditIT {
   }
 
   @Test
+  void logsTheChangeFeed() throws Exception {
+    String token = addToken("standby", "read");
+
+    runRedisCli("standby", token, "METER.CHANGES 0");
+    try (LumenClient client = connectClient("standby")) {
+      client.pollChanges("0");
+    }
+
+    waitForActions("standby", "resp watch OK", "peer watch OK");
+  }
+
+  @Test
   void logsRespCommands() throws Exception {
     String token = addToken("head-end", "write");
     for (String command :

@@ -4,6 +4,7 @@ import static io.lumen.storage.TestRecords.createReadings;
 import static io.lumen.storage.TestRecords.createVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Positions;
 import io.lumen.storage.Entries.ChangeFilter;
 import io.lumen.storage.TestRecords.Version;
@@ -93,14 +94,15 @@ class ChangeListingTest {
     List<Version> changes = new ArrayList<>();
     for (long from = 0; from < Positions.END; ) {
       List<Version> page = new ArrayList<>();
-      long end =
-          harness.store.visitChanges(
-              from,
-              Positions.END,
-              afterCommit,
-              MAX_RECORDS,
-              MAX_BYTES,
-              (buffer, offset, _) -> page.add(Version.decode(buffer, offset)));
+      ChangePage found =
+          harness.store.collectChanges(
+              from, Positions.END, afterCommit, Long.MAX_VALUE, MAX_RECORDS, MAX_BYTES);
+      for (int index = 0; index < found.getCount(); index++) {
+        var record = new ByteSink();
+        found.appendRecord(index, record);
+        page.add(Version.decode(record.getBuffer(), 0));
+      }
+      long end = found.getEnd();
       assertThat(end).isGreaterThan(from);
       assertThat(page).hasSizeLessThanOrEqualTo(MAX_RECORDS);
       assertThat(page.stream().mapToInt(version -> version.encoded().remaining()).sum())

@@ -3,6 +3,7 @@ package io.lumen.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
@@ -55,16 +56,48 @@ class FastPathTest {
       write(store, createTimedBatch(1), false);
       store.startCommit();
       long afterCommit = store.getPendingCommit();
-      List<Long> sequences = new ArrayList<>();
-      RecordVisitor visitor =
-          (buffer, offset, _) -> sequences.add(Records.getSequence(buffer, offset));
-      store.visitChanges(0, Positions.END, afterCommit, 10, 1000, visitor);
+      assertThat(collectChanges(store, afterCommit).getCount()).isZero();
 
       write(store, createTimedBatch(2), false);
-      store.visitChanges(0, Positions.END, afterCommit, 10, 1000, visitor);
+      ChangePage page = collectChanges(store, afterCommit);
 
-      assertThat(sequences).containsExactly(2L);
+      assertThat(page.getCount()).isOne();
+      var record = new ByteSink();
+      page.appendRecord(0, record);
+      assertThat(Records.getSequence(record.getBuffer(), 0)).isEqualTo(2);
+      assertThat(page.getRequiredCommit(0)).isEqualTo(store.getPendingCommit());
     }
+  }
+
+  @Test
+  void listsTheVersionEntryOfEachEncoding() {
+    try (RecordStore store = open("fast", StorageConfig.SMALL)) {
+      Instant time = Instant.ofEpochMilli(scheduler.getUnixMillis());
+      var records =
+          new RecordList()
+              .add(createTaggedKey(0), 1, new byte[9])
+              .add(createTaggedKey(1), 0, 1, time, new byte[9])
+              .add(createTaggedKey(2), 3, 1, new byte[9])
+              .add(createTaggedKey(3), time.toEpochMilli(), 1, new byte[0])
+              .add("k".repeat(256).getBytes(StandardCharsets.UTF_8), 1, new byte[9]);
+      write(store, wrapDirect(records), false);
+      ChangePage page = collectChanges(store, 0);
+
+      assertThat(page.getCount()).isEqualTo(records.size());
+      for (int index = 0; index < page.getCount(); index++) {
+        var record = new ByteSink();
+        var expectedEntry = new ByteSink();
+        var entry = new ByteSink();
+        page.appendRecord(index, record);
+        Records.appendVersion(expectedEntry, record.getBuffer(), 0);
+        page.appendVersion(index, entry);
+        assertThat(entry.toArray()).isEqualTo(expectedEntry.toArray());
+      }
+    }
+  }
+
+  private static ChangePage collectChanges(RecordStore store, long afterCommit) {
+    return store.collectChanges(0, Positions.END, afterCommit, Long.MAX_VALUE, 10, 1000);
   }
 
   @Test

@@ -2,10 +2,12 @@ package io.lumen.simulation.cluster;
 
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.Watermarks;
+import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import io.lumen.ring.PartitionRange;
+import io.lumen.storage.ChangePage;
 import io.lumen.storage.RecordStore;
 import java.util.Arrays;
 import java.util.List;
@@ -52,19 +54,20 @@ final class WatermarkChecker {
   }
 
   private static boolean isListed(RecordStore store, Meter meter, long afterCommit) {
-    boolean[] isListed = {false};
+    var record = new ByteSink();
     long to = Positions.getStart(meter.partition + 1);
     for (long from = Positions.getStart(meter.partition); from < to; ) {
-      from =
-          store.visitChanges(
-              from,
-              to,
-              afterCommit,
-              Integer.MAX_VALUE,
-              Integer.MAX_VALUE,
-              (buffer, offset, _) ->
-                  isListed[0] |= Arrays.equals(Records.copyKey(buffer, offset), meter.key));
+      ChangePage page =
+          store.collectChanges(
+              from, to, afterCommit, Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE);
+      for (int index = 0; index < page.getCount(); index++) {
+        page.appendVersion(index, record.clear());
+        if (Arrays.equals(Records.copyKey(record.getBuffer(), 0), meter.key)) {
+          return true;
+        }
+      }
+      from = page.getEnd();
     }
-    return isListed[0];
+    return false;
   }
 }

@@ -97,6 +97,24 @@ class ChangeFeedTest extends RecoveryFixture {
     }
   }
 
+  @Test
+  void brieflyDelayedHomeCausesNoRepeatOfOldChanges() {
+    startCluster(3);
+    saveRecords(createRecords(KEYS, 1, "a"));
+    runForSeconds(1);
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules =
+        holds.holdInbound(listHomes(KEYS.getFirst()).getLast(), FrameType.LIST_CHANGES);
+
+    CompletableFuture<ChangePage> page = startPage(ALL_KEYS, 1000);
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(80));
+    holds.release(rules);
+
+    assertThat(cluster.join(page).isRoundEnded()).isTrue();
+    cursor = cluster.join(page).cursor();
+    assertThat(readRound()).isEmpty();
+  }
+
   /** Home 0 sends the values of the first partitions. */
   @Test
   void recordHasTheEarliestTimeOfItsHomes() {
