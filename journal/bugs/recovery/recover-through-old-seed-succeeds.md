@@ -15,3 +15,5 @@ Status: superseded by [version-fence](../../decisions/version-fence.md).
 **Tests.** `RecoverCommandTest` has a mock seed. `RingChangeIT` checks the message.
 
 **On processes.** The testers' random seeds 45434, 360109 and 632208, which had failed, passed one run each.
+
+**Removed in 0.4.0.** A client no longer connects to such a seed, so the second check and its mock test were deleted. The node's own check, which also requires votes, keeps `RecoveryOutcomeTest`.

@@ -42,10 +42,10 @@ final class AbortChangeCommand implements Runnable {
         waitOptions.repeatRequest(output, () -> admin.requestAbort(epoch));
         return ring;
       } catch (AdminClient.RefusedException e) {
-        // The seed has adopted a later epoch, or runs 0.2.0, which refuses every stable one.
+        // The seed refuses the request if it has adopted a later epoch.
         ring = admin.getTopology().ring();
         if (ring.getEpoch() == epoch) {
-          return ring;
+          throw e;
         }
       }
     }

@@ -34,7 +34,7 @@ final class LocateCommand implements Runnable {
     int partition = Partitions.compute(keyBytes);
     ObjectNode json = Output.createObject().put("key", key).put("partition", partition);
     ArrayNode homes = json.putArray("homes");
-    List<List<String>> rows = new ArrayList<>(List.of(List.of("HOME", "RACK", "SEQUENCE")));
+    List<List<String>> rows = new ArrayList<>(List.of(List.of("HOME", "RACK", "VERSION")));
     for (Location location : locations) {
       Long sequence = location.sequence() < 0 ? null : location.sequence();
       homes

@@ -13,7 +13,6 @@ import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffSchedule;
 import io.lumen.ring.Member;
-import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Topology;
 import java.nio.ByteBuffer;
@@ -125,9 +124,6 @@ public final class AdminClient implements AutoCloseable {
     recoveryRequest = body;
     try {
       String waitReason = callSeeds(FrameType.RECOVER, body).decodeText();
-      if (waitReason.isEmpty()) {
-        waitReason = describeMissingQuorum(getTopologyWithLiveness());
-      }
       recoveryRequest = waitReason.isEmpty() ? null : body;
       return waitReason;
     } catch (RefusedException e) {
@@ -136,33 +132,10 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns a wait reason unless each partition has two live homes. A seed of release 0.2.0 reports
-   * success while the lost homes are only SUSPECT.
-   */
-  private static String describeMissingQuorum(Topology topology) {
-    for (ReplicaSet set : topology.ring().getReplicaSets()) {
-      List<String> missingNames = new ArrayList<>();
-      for (Member home : set.homes().subList(0, Ring.RACK_COUNT)) {
-        Topology.Endpoint endpoint = topology.endpoints().get(home.diskId());
-        if (endpoint == null || endpoint.isSuspected()) {
-          missingNames.add(home.name());
-        }
-      }
-      if (Ring.RACK_COUNT - missingNames.size() < ReplicaSet.QUORUM_SIZE) {
-        return "waiting for %s to vote or to be DOWN".formatted(String.join(", ", missingNames));
-      }
-    }
-    return "";
-  }
-
-  private Topology getTopologyWithLiveness() {
-    ByteBuffer livenessRequest = new ByteSink().putBoolean(true).toBuffer();
-    return Topology.decode(callSeeds(FrameType.GET_TOPOLOGY, livenessRequest).body(), null);
-  }
-
   private ByteBuffer createRecoveryRequest() {
-    Topology topology = getTopologyWithLiveness();
+    ByteBuffer livenessRequest = new ByteSink().putBoolean(true).toBuffer();
+    Topology topology =
+        Topology.decode(callSeeds(FrameType.GET_TOPOLOGY, livenessRequest).body(), null);
     Ring ring = topology.ring();
     // A recovery may have to await the end of another change.
     var sink = new ByteSink().putInt(ring.getEpoch() + (ring.getKind() == Ring.Kind.JOINT ? 1 : 0));

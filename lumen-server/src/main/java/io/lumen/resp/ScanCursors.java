@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  *
  * <p>A position has 62 bits, so the conversion changes a multiple of 512 by at most 256. A page
  * therefore ends at the start of a block of 1,024 positions, and its cursor is the middle of that
- * block. Cursors stay positions, so a scan can continue on a node of 0.2.0, or from one.
+ * block. Cursors stay positions, like the exact ones of HTTP and the Java client.
  */
 final class ScanCursors {
   private static final long BLOCK_SIZE = 1 << 10;
@@ -49,7 +49,7 @@ final class ScanCursors {
     if (next == 0) {
       return CompletableFuture.completedFuture(page);
     }
-    // Within a partition, a key lies at next, which the cursor must not pass for a node of 0.2.0.
+    // Within a partition, a key lies at next, which the cursor must not pass as an exact position.
     boolean isPartitionStart = next == Positions.getStart(Positions.getPartition(next));
     long end = isPartitionStart ? next : getBlockStart(next - BLOCK_SIZE / 2);
     if (end > start) {

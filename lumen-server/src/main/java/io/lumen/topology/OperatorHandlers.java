@@ -94,7 +94,7 @@ public final class OperatorHandlers {
           "%d nodes were expected, but %d have met; nodes meet through their --seeds, over UDP on the peer port"
               .formatted(nodeCount, nodes.size()));
     } else if (featureLevel < Ring.INITIAL_FEATURE_LEVEL) {
-      call.refuse("a node has not reported its feature level yet; release 0.2.0 does so after 5 s");
+      call.refuse("a node has not reported its feature level yet");
     } else {
       Ring ring;
       try {

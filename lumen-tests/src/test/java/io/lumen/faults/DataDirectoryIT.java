@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.bench.NodeMetricsClient;
 import io.lumen.cli.CommandResult;
 import io.lumen.cli.Facility;
-import io.lumen.cli.LumenCommand;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.cluster.LocalNode;
 import io.lumen.history.DataDirectories;
@@ -77,11 +76,7 @@ class DataDirectoryIT extends ClusterTestBase {
 
     CommandResult result =
         runProcess(
-            createProcess(
-                Path.of(System.getProperty("java.home"), "bin", "java"),
-                "-cp",
-                System.getProperty("java.class.path"),
-                LumenCommand.class.getName(),
+            createLumenProcess(
                 "node",
                 "--name=other",
                 "--rack=" + node.rack(),

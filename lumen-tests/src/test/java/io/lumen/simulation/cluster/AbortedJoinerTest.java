@@ -19,9 +19,7 @@ class AbortedJoinerTest extends RingChangeFixture {
     startCluster(3);
     addMeters(20);
     joiner = cluster.addNode("rack-0");
-    stallCopies(joiner);
-    joiner.start();
-    waitUntilJoint();
+    startStalledJoin(joiner);
     runForSeconds(2);
     addMeters(20);
     var body = new ByteSink().putInt(getRing().getEpoch()).toBuffer();

@@ -63,9 +63,7 @@ class OperatorReplyTest extends RingChangeFixture {
     startCluster(3);
     addMeters(50);
     SimulatedNode joiner = cluster.addNode("rack-0");
-    List<FrameRule> rules = stallCopies(joiner);
-    joiner.start();
-    waitUntilJoint();
+    List<FrameRule> rules = startStalledJoin(joiner);
     joiner.kill();
 
     assertSuccess(runCommand(getNode(1), FrameType.REMOVE, Frame.encodeText(joiner.getName())));
@@ -81,9 +79,7 @@ class OperatorReplyTest extends RingChangeFixture {
     startCluster(3);
     addMeters(50);
     SimulatedNode joiner = cluster.addNode("rack-0");
-    List<FrameRule> rules = stallCopies(joiner);
-    joiner.start();
-    waitUntilJoint();
+    List<FrameRule> rules = startStalledJoin(joiner);
     joiner.kill();
     runForSeconds(120);
     cluster.getRunningNodes().forEach(SimulatedNode::powerOff);
@@ -108,9 +104,7 @@ class OperatorReplyTest extends RingChangeFixture {
     client = cluster.addClient();
     addMeters(20);
     SimulatedNode joiner = cluster.addNode("rack-0");
-    stallCopies(joiner);
-    joiner.start();
-    waitUntilJoint();
+    startStalledJoin(joiner);
     joiner.kill();
     runForSeconds(120);
     getNode(1).kill();

@@ -94,6 +94,14 @@ abstract class RingChangeFixture {
     return new FrameHolds(cluster).holdCopies(node);
   }
 
+  /** Starts {@code joiner} with its copy stalled, and waits for the joint epoch. */
+  List<FrameRule> startStalledJoin(SimulatedNode joiner) {
+    List<FrameRule> rules = stallCopies(joiner);
+    joiner.start();
+    waitUntilJoint();
+    return rules;
+  }
+
   Link createClientLink() {
     return createClientLink(LinkOwner.ANONYMOUS);
   }

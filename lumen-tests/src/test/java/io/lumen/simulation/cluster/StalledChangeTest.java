@@ -132,9 +132,7 @@ class StalledChangeTest extends RingChangeFixture {
     startCluster(3);
     addMeters(50);
     SimulatedNode joiner = cluster.addNode("rack-0");
-    List<FrameRule> rules = stallCopies(joiner);
-    joiner.start();
-    waitUntilJoint();
+    List<FrameRule> rules = startStalledJoin(joiner);
 
     assertWithinSeconds(62, () -> getRing().isStable());
     runForSeconds(10);
@@ -161,9 +159,7 @@ class StalledChangeTest extends RingChangeFixture {
     startCluster(3);
     addMeters(50);
     SimulatedNode joiner = cluster.addNode("rack-0");
-    stallCopies(joiner);
-    joiner.start();
-    waitUntilJoint();
+    startStalledJoin(joiner);
 
     runCrashLoop(joiner, 10);
     assertThat(getRing().getEpoch()).isEqualTo(3);
@@ -415,9 +411,7 @@ class StalledChangeTest extends RingChangeFixture {
     startCluster(3);
     addMeters(50);
     SimulatedNode joiner = cluster.addNode("rack-0");
-    List<FrameRule> rules = stallCopies(joiner);
-    joiner.start();
-    waitUntilJoint();
+    List<FrameRule> rules = startStalledJoin(joiner);
 
     assertThat(abortChange(2).status()).isEqualTo(Status.OK);
 
