@@ -6,32 +6,39 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Produces each input line's words, KEY,SEQUENCE,HEX_VALUE, for kafka_load.py; an empty value is
- * null. It prints two lines of PARTITION,OFFSET: those records, and the sink's committed offsets.
- * A third has the number of dead letters. Each line also gets an aborted record for its first key.
- * Argument: the broker's address.
+ * Produces each input line's words, KEY,GENERATION,SEQUENCE,TIME,HEX_VALUE, for kafka_load.py; an
+ * empty value is null. It prints two lines of PARTITION,OFFSET: those records, and the sink's
+ * committed offsets. A third has the number of dead letters. Each line also gets an aborted
+ * record for its first key. Argument: the broker's address.
  */
 void main(String[] arguments) throws ExecutionException, InterruptedException {
   Map<String, Object> settings =
       Map.of(
-          "bootstrap.servers", arguments[0],
-          "partitioner.class", "io.lumen.kafka.LumenPartitioner");
+          "bootstrap.servers",
+          arguments[0],
+          "partitioner.class",
+          "io.lumen.kafka.LumenPartitioner");
   var abortingSettings = new HashMap<>(settings);
   abortingSettings.put("transactional.id", "aborting");
   var deadLetters = new TopicPartition("readings-rejected", 0);
   try (var admin = Admin.create(settings);
-      var abortingProducer = new KafkaProducer<>(abortingSettings, new StringSerializer(), new StringSerializer());
-      var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      var abortingProducer =
+          new KafkaProducer<>(
+              abortingSettings, new StringSerializer(), new ByteArraySerializer());
+      var producer =
+          new KafkaProducer<>(settings, new StringSerializer(), new ByteArraySerializer())) {
     admin.createTopics(List.of(new NewTopic(deadLetters.topic(), 1, (short) 1)));
     abortingProducer.initTransactions();
     for (String line = IO.readln(); line != null; line = IO.readln()) {
       abortingProducer.beginTransaction();
-      abortingProducer.send(parseRecord(line.split(",")[0] + ",1000000,00")).get();
+      abortingProducer.send(parseRecord(line.split(",")[0] + ",0,1000000,1,00")).get();
       abortingProducer.abortTransaction();
-      for (var future : Stream.of(line.split(" ")).map(this::parseRecord).map(producer::send).toList()) {
+      for (var future :
+          Stream.of(line.split(" ")).map(this::parseRecord).map(producer::send).toList()) {
         IO.print(future.get().partition() + "," + future.get().offset() + " ");
       }
       IO.println();
@@ -47,10 +54,13 @@ void main(String[] arguments) throws ExecutionException, InterruptedException {
   }
 }
 
-ProducerRecord<String, String> parseRecord(String word) {
+ProducerRecord<String, byte[]> parseRecord(String word) {
   String[] fields = word.split(",", -1);
-  String value = fields[2].isEmpty() ? null : new String(HexFormat.of().parseHex(fields[2]), UTF_8);
-  var record = new ProducerRecord<>("readings", fields[0], value);
-  record.headers().add("sequence", fields[1].getBytes(UTF_8));
+  var record =
+      new ProducerRecord<>(
+          "readings", fields[0], fields[4].isEmpty() ? null : HexFormat.of().parseHex(fields[4]));
+  record.headers().add("lumen-generation", fields[1].getBytes(UTF_8));
+  record.headers().add("sequence", fields[2].getBytes(UTF_8));
+  record.headers().add("time", fields[3].getBytes(UTF_8));
   return record;
 }

@@ -4,31 +4,37 @@ import base64
 import json
 import time
 from contextlib import closing
+from pathlib import Path
 from signal import SIGKILL
 
-from clients import RespClient, Version
-from history import LAST_PARTITION, Entry, Recorder, identify_version
+from clients import RespClient
+from history import Entry, Recorder, identify_records
 from local_cluster import LocalCluster, get_endpoint
+from records import KeyFilter, Record
 
-RESTORED_FIELDS = ("sequence", "value", "value_encoding", "lumen_received_at")
 
-
-def parse_version(row: Entry) -> Version:
+def parse_row(row: Entry) -> Record:
     encoding, value = row.get("value_encoding"), row.get("value", "").encode()
-    if encoding in ("deleted", "reset"):
-        return None
-    return row["sequence"], base64.b64decode(value) if encoding == "base64" else value
+    value = None if encoding in ("deleted", "reset") else base64.b64decode(value) if encoding == "base64" else value
+    return Record(row["key"], row["sequence"], value, row.get("lumen_generation", 0), row["lumen_received_at"])
 
 
-def export_records(cluster: LocalCluster, recorder: Recorder, name: str) -> list[Entry]:
+def read_export(path: Path) -> list[Record]:
+    return [parse_row(json.loads(line)) for line in path.read_bytes().splitlines()]
+
+
+def export_records(cluster: LocalCluster, recorder: Recorder, name: str, cutoff: int | None = None) -> list[Record]:
     path, start = cluster.directory / f"export-{name}.jsonl", time.monotonic()
-    cluster.run_command("export", str(path))
-    rows = [json.loads(line) for line in path.read_bytes().splitlines()]
-    versions = [identify_version(row["key"], parse_version(row)) for row in rows]
-    keys = [row["key"] for row in rows if parse_version(row)]
-    recorder.append_entry("read", start, versions=versions)
-    recorder.append_entry("scan", start, keys=keys, last_partition=LAST_PARTITION)
-    return rows
+    cluster.run_command("export", str(path), *([f"--cutoff={format_time(cutoff)}"] if cutoff else []))
+    records = read_export(path)
+    rows = identify_records(records)
+    recorder.append_entry("read", start, rows=rows, cutoff=cutoff)
+    recorder.append_entry("scan", start, keys=[row.key for row in rows], filter=KeyFilter(), cutoff=cutoff)
+    return records
+
+
+def format_time(unix_seconds: int) -> str:
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(unix_seconds))
 
 
 def import_records(cluster: LocalCluster, name: str) -> None:
@@ -37,22 +43,16 @@ def import_records(cluster: LocalCluster, name: str) -> None:
 
 def check_restore(cluster: LocalCluster, recorder: Recorder) -> None:
     """Replaces `cluster` by a new one of 3 nodes that has imported its export."""
-    rows = export_records(cluster, recorder, "final")
+    records = export_records(cluster, recorder, "final")
     cluster.signal_nodes(cluster.members, SIGKILL)
     cluster.members = [0, 1, 2]
     for index in cluster.members:
         cluster.erase_disk(index)
     cluster.initialize_ring()
     import_records(cluster, "final")
-    restored = {r["key"]: r for r in export_records(cluster, recorder, "restored")}
-    for row in rows:
-        expected = {} if row.get("value_encoding") == "reset" else row
-        actual = restored.get(row["key"], {})
-        is_equal = all(actual.get(f) == expected.get(f) for f in RESTORED_FIELDS)
-        recorder.record_assertion("restored row differs", is_equal, row["key"])
-    tombstones = [row for row in rows if row.get("value_encoding") == "deleted"]
-    records = [(row["key"], row["sequence"], b"") for row in tombstones[:10000]]
+    restored = set(export_records(cluster, recorder, "restored"))
+    recorder.record_assertion("restored rows differ", restored == set(records), str(restored ^ set(records))[:1000])
+    tombstones = [record for record in records if record.version.is_deleted][:10000]
     with closing(RespClient(get_endpoint(0))) as client:
-        for (key, _, _), outcome in zip(records, client.put_records(records)):
-            is_met = outcome == "SUPERSEDED"
-            recorder.record_assertion("restored tombstone overwritten", is_met, key)
+        for record, outcome in zip(tombstones, client.put_records([r._replace(value=b"") for r in tombstones])):
+            recorder.record_assertion("restored tombstone overwritten", outcome == "SUPERSEDED", record.key)

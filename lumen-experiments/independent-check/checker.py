@@ -1,170 +1,82 @@
 #!/usr/bin/env python3
-"""Checks a recorded history against the promises. Usage: checker.py DIRECTORY"""
+"""Checks a recorded history against the promises. Usage: checker.py DIRECTORY
 
+The exit code is 0 without a violation, 3 if only rules of availability failed, and else 1.
+"""
+
+import gc
 import json
-import math
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterator
-from itertools import accumulate, groupby
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
-from history import (
-    ABSENT,
-    CORRUPT_VARIANT,
-    FIXED_SIZE,
-    LIFE_CYCLE,
-    NO_REPLY,
-    ORDERED,
-    READ_FAILURES,
-    READ_OK,
-    REFUSED,
-    SILENT_SECONDS,
-    Entry,
-    compute_partition,
-    read_history,
-)
-from life_cycle_checker import check_life_cycle
+from availability import AVAILABILITY_RULES, HEALTHY_CLUSTER_FAULTS, AvailabilityChecker
+from clients import UNREACHABLE
+from history import ACKNOWLEDGED, COMMITTED, CORRUPT_VARIANT, FAILURES, READ_OK, REFUSED, Entry, Row, read_history
+from key_history import KeyHistory, Write
+from records import NEVER_WRITTEN, NO_SEQUENCE, KeyFilter, Version, parse_version
 
-ACKNOWLEDGED = ("SAVED", "SUPERSEDED")
-WRITE_OUTCOMES = (*ACKNOWLEDGED, *READ_FAILURES, "CONFLICT")
+STALE_GENERATION = "STALE_GENERATION"
+WRITE_OUTCOMES = (*ACKNOWLEDGED, *FAILURES, "CONFLICT", STALE_GENERATION)
 MIN_SUCCESS_FRACTION = 0.5
-# The faults during which all nodes run and reach each other.
-HEALTHY_CLUSTER_FAULTS = (
-    "no-fault",
-    "clients-cut-off-from-rack",
-    "pause-client",
-    "kill-client",
-    "pause-deleting-client",
-    "kill-deleting-client",
-    "new-client",
-    "import-old-export",
-    "kill-kafka-worker",
-    "pause-kafka-worker",
-    "kill-kafka-broker",
-    "rotate-credentials",
-    "rotate-credentials-in-turn",
-)
-# The faults that affect no node outside the rack of the fault's `node`.
-SINGLE_RACK_FAULTS = (
-    *HEALTHY_CLUSTER_FAULTS,
-    "kill",
-    "terminate",
-    "pause-2s",
-    "pause-7s",
-    "isolate-node",
-    "isolate-rack",
-    "evict-and-rejoin",
-    "slow-disk",
-    "export-with-node-down",
-    "delete-with-home-down",
-    "scrub",
-    "maintenance",
-    "detection-times",
-    "evict-slow",
-)
-# The faults during which a Java client must get no error.
-MASKED_FAULTS = (
-    *SINGLE_RACK_FAULTS,
-    "remove-live",
-    "remove-dead",
-    "restart-racks",
-    "pause-racks",
-    "kill-racks",
-    "new-client-with-paused-rack",
-)
-RECEIVE_TIME_TOLERANCE_SECONDS = 2
+SILENCE_TOLERANCE_SECONDS = 2
+# These faults make no home DOWN, and lose no disk, so the saved one of two values stays.
+VALUE_PRESERVING_FAULTS = (*HEALTHY_CLUSTER_FAULTS, "pause-2s", "pause-two-homes", "pause-two-racks")
 
 
-class Write(NamedTuple):
-    start: float
-    end: float
-    sequence: int
-    variant: int
-    outcome: str
+class Feed:
+    """What one consumer of the change feed has received."""
 
-
-class PrefixMaximum:
-    """The highest sequence among (time, sequence) events before a given time."""
-
-    def __init__(self, events: list[tuple[float, int]]) -> None:
-        events.sort()
-        self.times = [event_time for event_time, _ in events]
-        self.maxima = [ABSENT, *accumulate((s for _, s in events), max)]
-
-    def get_before(self, end: float) -> int:
-        return self.maxima[bisect_left(self.times, end)]
-
-
-class KeyHistory:
-    def __init__(self, writes: list[Write], reads: list[tuple[float, int]]) -> None:
-        self.writes_by_sequence: dict[int, list[Write]] = defaultdict(list)
-        for write in writes:
-            self.writes_by_sequence[write.sequence].append(write)
-        self.acknowledged = PrefixMaximum(
-            [(w.end, w.sequence) for w in writes if w.outcome in ACKNOWLEDGED]
-        )
-        self.sent = PrefixMaximum(
-            [(w.start, w.sequence) for w in writes if w.outcome not in REFUSED]
-        )
-        self.returned = PrefixMaximum(reads)
-        # The time after which the key cannot change; infinite if that is unknown.
-        self.end = max(
-            (
-                w.end if w.outcome in ACKNOWLEDGED and w.variant == 0 else math.inf
-                for w in writes
-                if w.outcome not in REFUSED
-            ),
-            default=math.inf,
-        )
-
-    def get_possible_variants(self, sequence: int, end: float) -> set[int]:
-        """Returns the variants of `sequence` that may be stored at time `end`."""
-        writes = self.writes_by_sequence.get(sequence, [])
-        return {w.variant for w in writes if w.start < end and w.outcome not in REFUSED}
-
-
-def list_full_intervals(faults: list[Entry]) -> Iterator[tuple[float, float]]:
-    """Yields the intervals in which an injected fault keeps memory or disks full."""
-    for index, fault in enumerate(faults):
-        if fault["name"] == "fill-memory":
-            yield fault["start"], math.inf
-        elif fault["name"] == "fill-disks":
-            ends = (f["end"] for f in faults[index:] if f["name"] == "free-disks")
-            yield fault["start"], next(ends, math.inf)
+    def __init__(self) -> None:
+        self.versions: dict[str, Version] = {}
+        self.round_start: float | None = None
+        self.covered_write_count = 0
 
 
 class Checker:
+    """Converts all times to Unix seconds, and checks the entries in the order of their ends."""
+
     def __init__(self, entries: list[Entry]) -> None:
-        self.entries = entries
+        offset = next((entry["offset"] for entry in entries if entry["type"] == "clock"), 0)
+        shifted = (e | {"start": e["start"] + offset, "end": e["end"] + offset} for e in entries)
+        self.entries = sorted(shifted, key=lambda entry: entry["end"])
         self.check_counts: Counter[str] = Counter()
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.outcome_counts: Counter[str] = Counter()
-        self.no_quorum_intervals = [e for e in entries if e["type"] == "no_quorum"]
-        self.faults = [entry for entry in entries if entry["type"] == "fault"]
-        self.full_intervals = list(list_full_intervals(self.faults))
-        self.java_failures: dict[str, Counter[str]] = defaultdict(Counter)
-        writes, reads = defaultdict(list), defaultdict(list)
-        for entry in entries:
-            start, end = entry["start"], entry["end"]
-            if entry["type"] == "write":
-                pairs = zip(entry["versions"], entry["outcomes"], strict=True)
-                for (key, sequence, variant), outcome in pairs:
-                    writes[key].append(Write(start, end, sequence, variant, outcome))
-            elif entry["type"] == "read":
-                for key, sequence, _ in entry["versions"]:
-                    reads[key].append((end, sequence))
-        self.keys = defaultdict(lambda: KeyHistory([], []))
-        self.keys.update({k: KeyHistory(writes[k], reads[k]) for k in writes})
-        self.partitions = {key: compute_partition(key) for key in writes}
+        self.no_quorum_intervals = self.list_entries("no_quorum")
+        self.faults = self.list_entries("fault")
+        self.availability = AvailabilityChecker(self.faults, self.check_rule)
+        self.closings = {entry["cutoff"]: entry for entry in self.list_entries("closing")}
+        self.cutoff_answers: dict[tuple[int, str], tuple[str | None, int | None]] = {}
+        self.feeds: dict[tuple[str, KeyFilter], Feed] = defaultdict(Feed)
+        self.acknowledgements: list[tuple[float, str, Version]] = []
+        writes = defaultdict(list)
+        for entry in self.list_entries("write"):
+            for (key, text, *fields), outcome in zip(entry["rows"], entry["outcomes"], strict=True):
+                writes[key].append(Write(entry["start"], entry["end"], parse_version(text), *fields, outcome))
+                if outcome in ACKNOWLEDGED:
+                    self.acknowledgements.append((entry["end"], key, parse_version(text)))
+        self.keys = defaultdict(lambda: KeyHistory([]), {key: KeyHistory(w) for key, w in writes.items()})
+        self.written_keys = list(writes)
+        self.keys_by_filter: dict[KeyFilter, set[str]] = {}
+
+    def list_entries(self, entry_type: str) -> list[Entry]:
+        return [entry for entry in self.entries if entry["type"] == entry_type]
+
+    def select_keys(self, entry: Entry) -> set[str]:
+        key_filter = KeyFilter(*entry["filter"])
+        if key_filter not in self.keys_by_filter:
+            self.keys_by_filter[key_filter] = set(filter(key_filter.matches, self.written_keys))
+        return self.keys_by_filter[key_filter]
 
     def check_rule(self, rule: str, is_met: bool, entry: Entry, *details: Any) -> None:
         self.check_counts[rule] += 1
         if not is_met:
             interval = f"{entry['start']:.3f}-{entry['end']:.3f}"
-            self.violations[rule].append(f"{entry.get('client')} {interval} {details}")
+            fault_name = self.availability.find_fault_name(entry)
+            self.violations[rule].append(f"{entry.get('client')} {interval} {fault_name} {' '.join(map(str, details))}")
 
     def check_quorum(self, entry: Entry, is_success: bool) -> None:
         for interval in self.no_quorum_intervals:
@@ -172,243 +84,285 @@ class Checker:
                 self.check_rule("P1/P6 success without quorum", not is_success, entry)
 
     def check_write(self, entry: Entry) -> None:
-        pairs = zip(entry["versions"], entry["outcomes"], strict=True)
-        for (key, sequence, variant), outcome in pairs:
-            history, details = self.keys[key], (entry, key, sequence, outcome)
-            self.outcome_counts[f"write {outcome}"] += 1
-            self.check_rule("unknown outcome", outcome in WRITE_OUTCOMES, *details)
+        for outcome, count in Counter(entry["outcomes"]).items():
+            self.outcome_counts[f"write {outcome}"] += count
+            self.check_rule("unknown outcome", outcome in WRITE_OUTCOMES, entry, outcome)
             self.check_quorum(entry, outcome in ACKNOWLEDGED)
-            self.check_availability(entry, outcome)
-            if key.startswith(ORDERED):
-                self.check_rule("reordered write", outcome != "SUPERSEDED", *details)
-            if history.acknowledged.get_before(entry["start"]) > sequence:
-                self.check_rule("P5 stale write SAVED", outcome != "SAVED", *details)
-            if outcome == "SUPERSEDED":
-                has_higher = history.sent.get_before(entry["end"]) > sequence
-                self.check_rule("unfounded SUPERSEDED", has_higher, *details)
+            self.availability.check_availability(entry, outcome)
+        steps = []
+        for (key, text, variant, _), outcome in zip(entry["rows"], entry["outcomes"]):
+            steps.append((key, text, outcome))
+            history, version, details = self.keys[key], parse_version(text), (entry, key, text, outcome)
+            if outcome == "SAVED" and not version.has_reading:
+                self.outcome_counts["saved deletes" if version.is_deleted else "saved resets"] += 1
+            if outcome in (*FAILURES, COMMITTED):
+                continue
+            acknowledged, sent = history.acknowledged.get_before(entry["start"]), history.sent.get_before(entry["end"])
+            if acknowledged > version:
+                self.check_rule("P5 stale write", is_outranked(version, acknowledged, outcome), *details, acknowledged)
+            if outcome in ("SUPERSEDED", STALE_GENERATION):
+                self.check_rule(f"unfounded {outcome}", can_outrank(version, sent, outcome), *details, sent)
             if outcome == "CONFLICT":
-                others = history.get_possible_variants(sequence, entry["end"])
-                self.check_rule("unfounded CONFLICT", others != {variant}, *details)
-            if outcome in REFUSED:
-                self.check_counts["refused writes"] += 1
+                has_other_value = any(w.variant != variant for w in history.list_writes(version, entry["end"]))
+                self.check_rule("unfounded CONFLICT", has_other_value, *details)
+        self.check_order(entry, entry.get("steps", steps))
+
+    def check_order(self, entry: Entry, steps: list[tuple[str, str | None, str]]) -> None:
+        """Checks each step against the earlier steps of its key. `entry` is the key's only writer."""
+        bounds: dict[str, tuple[Version, Version]] = {}
+        for key, text, outcome in steps:
+            acknowledged, sent = bounds.get(key) or (NEVER_WRITTEN, self.keys[key].sent.get_before(entry["start"]))
+            version, details = text and parse_version(text), (entry, key, text, outcome, acknowledged, sent)
+            if outcome == READ_OK:
+                version = version or self.keys[key].find_tombstone(acknowledged, entry["end"])
+                is_met = version is not None and acknowledged <= version <= sent
+                self.check_rule("pipelined read out of order", is_met, *details)
+            elif outcome not in (*FAILURES, COMMITTED):
+                is_met = acknowledged <= version or is_outranked(version, acknowledged, outcome)
+                self.check_rule("write out of order", is_met and can_outrank(version, sent, outcome), *details)
+            if outcome not in (READ_OK, *REFUSED):
+                bounds[key] = max(acknowledged, version) if outcome in ACKNOWLEDGED else acknowledged, max(
+                    sent, version
+                )
+
+    def check_origin(self, entry: Entry, row: Row) -> None:
+        """Checks that a write that was not refused has the version, value and time of `row`."""
+        version, details = parse_version(row.version), (entry, *row)
+        if version == NEVER_WRITTEN:
+            return
+        writes = self.keys[row.key].list_writes(version, entry["end"])
+        if row.variant is not None:
+            self.check_rule("P7 corrupt value", row.variant != CORRUPT_VARIANT, *details)
+        matches = [write for write in writes if row.variant in (None, CORRUPT_VARIANT, write.variant)]
+        self.check_rule("P6 refused or unsent write returned", bool(matches), *details)
+        if matches and row.time is not None:
+            first = min(writes)
+            is_met = row.time == first.time if first.time else first.min_time <= row.time <= entry["end"]
+            self.check_rule("wrong time", is_met, *details, first)
+        if row.variant is not None and matches and len(matches) < len(writes):
+            self.check_saved_value(entry, row, matches, writes)
+
+    def check_saved_value(self, entry: Entry, row: Row, matches: list[Write], writes: list[Write]) -> None:
+        """A value that was SAVED before the other value was sent stays, unless a home was DOWN or lost."""
+        deadline = min(entry["start"], min(matches).start)
+        is_loser = any(w.outcome == "SAVED" and w.variant != row.variant and w.end < deadline for w in writes)
+        is_exempt = any(
+            fault["name"] not in VALUE_PRESERVING_FAULTS
+            and fault["start"] < entry["end"]
+            and min(writes).start < fault["end"]
+            for fault in self.faults
+        )
+        if is_exempt:
+            self.outcome_counts["losing values returned after a fault"] += is_loser
+        else:
+            self.check_rule("saved value replaced", not is_loser, entry, *row)
+
+    def check_current(self, entry: Entry, row: Row) -> None:
+        """Applies P3 and P4. A reply without a version counts as the lowest tombstone that explains it."""
+        history, start, end = self.keys[row.key], entry["start"], entry["end"]
+        acknowledged, returned = history.acknowledged.get_before(start), history.returned.get_before(start)
+        for rule, minimum in (("P2/P3 stale", acknowledged), ("P4 regression", max(acknowledged, returned))):
+            version = parse_version(row.version) if row.version else history.find_tombstone(minimum, end)
+            is_met = version is not None and version >= minimum
+            self.check_rule(rule, is_met, entry, *row, minimum)
+            if not is_met:
+                return
+        history.returned.append_event(end, version)
+
+    def check_cutoff_row(self, entry: Entry, row: Row) -> None:
+        """The closing lies between the start and the end of its entry."""
+        cutoff, history = entry["cutoff"], self.keys[row.key]
+        answer = row[1:3] if row.version and parse_version(row.version).has_reading else (None, None)
+        if (cutoff, row.key) in self.cutoff_answers:
+            expected = self.cutoff_answers[cutoff, row.key]
+            self.check_rule("cut-off changed", answer == expected, entry, cutoff, *row, expected)
+            return
+        self.cutoff_answers[cutoff, row.key] = answer
+        closing, minimum, candidates = self.closings[cutoff], NEVER_WRITTEN, {NEVER_WRITTEN}
+        for write in history.writes:
+            if write.start < closing["end"] and write.min_time <= cutoff:
+                candidates.add(write.version)
+                is_durable = write.outcome in (*ACKNOWLEDGED, STALE_GENERATION) and write.end < closing["start"]
+                if is_durable and write.max_time <= cutoff:
+                    minimum = max(minimum, write.version)
+        details = (entry, cutoff, *row, minimum)
+        version = parse_version(row.version) if row.version else max(v for v in candidates if not v.has_reading)
+        self.check_rule("cut-off lacks a write", version >= minimum, *details)
+        self.check_rule("cut-off has a later write", version in candidates, *details)
 
     def check_read(self, entry: Entry) -> None:
-        for key, sequence, variant in entry["versions"]:
-            history, details = self.keys[key], (entry, key, sequence)
-            self.outcome_counts["read OK"] += 1
-            self.check_quorum(entry, True)
-            self.check_availability(entry, READ_OK)
-            if key.startswith(LIFE_CYCLE):
-                continue
-            expected = history.acknowledged.get_before(entry["start"])
-            self.check_rule("P2/P3 stale", sequence >= expected, *details, expected)
-            expected = history.returned.get_before(entry["start"])
-            self.check_rule("P4 regression", sequence >= expected, *details, expected)
-            self.check_rule("P7 corrupt value", variant != CORRUPT_VARIANT, *details)
-            if sequence != ABSENT and variant != CORRUPT_VARIANT:
-                variants = history.get_possible_variants(sequence, entry["end"])
-                self.check_rule("P6 refused write read", variant in variants, *details)
+        is_cutoff = entry.get("cutoff") is not None
+        self.outcome_counts["cut-off read OK" if is_cutoff else "read OK"] += len(entry["rows"])
+        if not is_cutoff:
+            self.check_quorum(entry, bool(entry["rows"]))
+            self.availability.check_availability(entry, READ_OK)
+        for row in map(Row._make, entry["rows"]):
+            if row.version:
+                self.check_origin(entry, row)
+            (self.check_cutoff_row if is_cutoff else self.check_current)(entry, row)
 
     def check_failed_read(self, entry: Entry) -> None:
         outcome = entry["outcome"]
-        self.outcome_counts[f"read request {outcome}"] += 1
-        self.check_rule("unknown outcome", outcome in READ_FAILURES, entry, outcome)
+        self.outcome_counts[f"{entry['request']} request {outcome}"] += 1
+        self.check_rule("unknown outcome", outcome in FAILURES, entry, outcome, entry.get("message"))
         self.check_quorum(entry, False)
-        self.check_availability(entry, outcome)
+        self.availability.check_availability(entry, outcome)
 
-    def check_pipeline(self, entry: Entry) -> None:
-        steps_by_key = defaultdict(list)
-        for key, sequence, outcome in entry["steps"]:
-            steps_by_key[key].append((sequence, outcome))
-        for key, steps in steps_by_key.items():
-            self.check_key_order(entry, key, steps)
-
-    def check_key_order(
-        self, entry: Entry, key: str, steps: list[tuple[int, str]]
-    ) -> None:
-        """Adjacent writes may swap outcomes. The pipeline is the key's only writer."""
-        acknowledged, sent = ABSENT, self.keys[key].sent.get_before(entry["start"])
-        for is_read, iterator in groupby(steps, lambda step: step[1] == READ_OK):
-            group = list(iterator)
-            if not is_read:
-                sent = max([sent, *(s for s, o in group if o not in REFUSED)])
-            for sequence, outcome in group:
-                details = (entry, key, sequence, outcome, acknowledged, sent)
-                if is_read:
-                    is_met = acknowledged <= sequence <= sent
-                    self.check_rule("pipelined read out of order", is_met, *details)
-                elif outcome in ACKNOWLEDGED:
-                    is_saved = outcome == "SAVED"
-                    is_met = sequence >= acknowledged if is_saved else sequence < sent
-                    self.check_rule("pipelined write out of order", is_met, *details)
-            sequences = (s for s, o in group if o in ACKNOWLEDGED)
-            acknowledged = max([acknowledged, *sequences])
+    def check_listing(self, entry: Entry, keys: list[str]) -> set[str]:
+        """Returns the keys of the filter that `keys` omits."""
+        expected, name = self.select_keys(entry), entry["type"]
+        self.check_rule(f"{name} duplicate", len(set(keys)) == len(keys), entry)
+        self.check_rule(f"{name} out of range", expected.issuperset(keys), entry, list(set(keys) - expected)[:5])
+        return expected.difference(keys)
 
     def check_scan(self, entry: Entry) -> None:
-        keys = set(entry["keys"])
-        expected = {
-            k for k, p in self.partitions.items() if p <= entry["last_partition"]
-        }
-        self.check_rule("scan duplicate", len(keys) == len(entry["keys"]), entry)
-        is_in_range = all(key.startswith(LIFE_CYCLE) for key in keys - expected)
-        self.check_rule("scan out of range", is_in_range, entry)
-        missing_keys = [
-            key
-            for key in expected - keys
-            if self.keys[key].acknowledged.get_before(entry["start"]) != ABSENT
-            or self.keys[key].returned.get_before(entry["start"]) != ABSENT
-        ]
-        self.check_rule("scan omission", not missing_keys, entry, missing_keys[:5])
+        for key in self.check_listing(entry, entry["keys"]):
+            history = self.keys[key]
+            if entry.get("cutoff") is not None:
+                self.check_cutoff_row(entry, Row(key, None))
+            elif (minimum := history.get_minimum(entry["start"])) != NEVER_WRITTEN:
+                is_met = history.find_tombstone(minimum, entry["end"]) is not None
+                self.check_rule("scan omission", is_met, entry, key, minimum)
+
+    def check_silence(self, entry: Entry, key: str, is_listed: bool) -> None:
+        """Requires a version that the key may have had, and whose time agrees with `is_listed`."""
+        history, end = self.keys[key], entry["end"]
+        minimum = history.acknowledged.get_before(entry["start"])
+        if minimum == NEVER_WRITTEN and not is_listed:
+            return
+
+        def can_explain(version: Version) -> bool:
+            if not version.has_reading:
+                return not is_listed
+            writes = history.list_writes(version, end)
+            if is_listed:
+                return min(write.min_time for write in writes) <= end - entry["seconds"]
+            max_time = min(write.max_time for write in writes)
+            return max_time > entry["start"] - entry["seconds"] - SILENCE_TOLERANCE_SECONDS
+
+        rule = f"{entry['type']} {'has a key that is not silent' if is_listed else 'omission'}"
+        self.check_rule(rule, any(map(can_explain, history.list_versions(minimum, end))), entry, key, minimum)
 
     def check_silent(self, entry: Entry) -> None:
-        tolerance, keys = RECEIVE_TIME_TOLERANCE_SECONDS, {r[0] for r in entry["rows"]}
-        self.check_rule("silent duplicate", len(keys) == len(entry["rows"]), entry)
-        for key, sequence, received_at in entry["rows"]:
-            if key.startswith(LIFE_CYCLE):
-                continue
-            history, receive_time = self.keys[key], received_at - entry["clock_offset"]
-            details = (entry, key, sequence, receive_time)
-            expected = history.acknowledged.get_before(entry["start"])
-            self.check_rule("silent stale", sequence >= expected, *details)
-            is_met = receive_time < entry["end"] - SILENT_SECONDS + tolerance and any(
-                write.outcome not in REFUSED and write.start < receive_time + tolerance
-                for write in history.writes_by_sequence.get(sequence, [])
-            )
-            self.check_rule("silent receive time", is_met, *details)
-        cutoff = entry["start"] - SILENT_SECONDS - tolerance
-        for key, partition in self.partitions.items():
-            if partition <= entry["last_partition"] and self.keys[key].end < cutoff:
-                self.check_rule("silent omission", key in keys, entry, key)
+        for row in map(Row._make, entry["rows"]):
+            self.check_origin(entry, row)
+            version, minimum = parse_version(row.version), self.keys[row.key].acknowledged.get_before(entry["start"])
+            self.check_rule("silent stale", version >= minimum, entry, *row, minimum)
+            is_silent = version.has_reading and row.time <= entry["end"] - entry["seconds"]
+            self.check_rule("silent has a key that is not silent", is_silent, entry, *row)
+        for key in self.check_listing(entry, [row[0] for row in entry["rows"]]):
+            self.check_silence(entry, key, False)
 
-    def check_assertion(self, entry: Entry) -> None:
-        self.check_rule(entry["rule"], entry["is_met"], entry, entry["details"])
+    def check_count(self, entry: Entry) -> None:
+        keys = list(Counter(entry["counts"]).elements())
+        for key in keys:
+            self.check_silence(entry, key, True)
+        for key in self.check_listing(entry, keys):
+            self.check_silence(entry, key, False)
+
+    def check_changes(self, entry: Entry) -> None:
+        """A version in the feed is durable, so it binds later reads as a returned one does."""
+        feed, keys = self.feeds[entry.get("client"), KeyFilter(*entry["filter"])], self.select_keys(entry)
+        self.outcome_counts["feed records"] += len(entry["rows"])
+        for row in map(Row._make, entry["rows"]):
+            version, previous = parse_version(row.version), feed.versions.get(row.key, NEVER_WRITTEN)
+            self.check_origin(entry, row)
+            self.check_rule("feed out of range", row.key in keys, entry, *row)
+            self.check_rule("feed regression", version >= previous, entry, *row, previous)
+            feed.versions[row.key] = max(version, previous)
+            self.keys[row.key].returned.append_event(entry["end"], version)
+        feed.round_start = feed.round_start or entry["start"]
+        if entry["has_ended"]:
+            self.outcome_counts["feed rounds"] += 1
+            write_count = bisect_left(self.acknowledgements, (feed.round_start,))
+            for _, key, version in self.acknowledgements[feed.covered_write_count : write_count]:
+                if key in keys:
+                    received = feed.versions.get(key, NEVER_WRITTEN)
+                    self.check_rule("feed omission", received >= version, entry, key, version, received)
+            feed.round_start, feed.covered_write_count = None, write_count
 
     def check_locate(self, entry: Entry) -> None:
-        """Applies P8 if `is_final`, and P9 to `ready_node`, started at `restart`."""
-        for key, homes in entry["homes"].items():
-            history, details = self.keys[key], (entry, key, homes)
-            for sequence in set(homes.values()) - {None, ABSENT}:
-                variants = history.get_possible_variants(sequence, entry["end"])
-                if not key.startswith(LIFE_CYCLE):
-                    self.check_rule("P6 refused write stored", bool(variants), *details)
+        """Applies P8 if `is_final`, and P9 to `ready_node`, which started `uptime` seconds before."""
+        for key, texts in entry["homes"].items():
+            history, details = self.keys[key], (entry, key, texts)
+            homes = {name: parse_version(text) for name, text in texts.items() if text != UNREACHABLE}
+            for version in set(homes.values()) - {NEVER_WRITTEN}:
+                self.check_rule("P6 refused write stored", bool(history.list_writes(version, entry["end"])), *details)
             if entry.get("is_final"):
-                sequences = set(homes.values())
-                is_equal = len(homes) == 3 and len(sequences) == 1
-                self.check_rule(
-                    "P8 unequal", is_equal and sequences != {None}, *details
-                )
+                self.check_rule("P8 unequal", len(homes) == 3 and len(set(homes.values())) == 1, *details)
             if "min_copy_count" in entry:
-                expected = history.acknowledged.get_before(entry["start"])
-                full_nodes = entry.get("full_nodes", ()) if self.is_filled(entry) else ()
-                copy_count = sum(
-                    s is None or s >= expected or name in full_nodes
-                    for name, s in homes.items()
-                )
-                is_met = copy_count >= entry["min_copy_count"]
-                self.check_rule("too few copies", is_met, *details)
-            if homes.get(entry.get("ready_node")) is not None:
-                expected = history.acknowledged.get_before(entry["restart"])
-                is_current = homes[entry["ready_node"]] >= expected
-                self.check_rule("P9 ready but behind", is_current, *details, expected)
+                minimum = history.acknowledged.get_before(entry["start"])
+                full_nodes = entry.get("full_nodes", ()) if self.availability.is_filled(entry) else ()
+                copy_count = sum(homes.get(name, minimum) >= minimum or name in full_nodes for name in texts)
+                rule = "third copy late" if entry["min_copy_count"] == 3 else "too few copies"
+                self.check_rule(rule, copy_count >= entry["min_copy_count"], *details)
+            if entry.get("ready_node") in homes:
+                minimum = history.acknowledged.get_before(entry["start"] - entry["uptime"])
+                self.check_rule("P9 ready but behind", homes[entry["ready_node"]] >= minimum, *details, minimum)
 
-    def find_fault_name(self, entry: Entry) -> str:
-        """Returns the last fault that began before the end of `entry`."""
-        names = [f["name"] for f in self.faults if f["start"] < entry["end"]]
-        return names[-1] if names else "start"
-
-    def is_during(self, entry: Entry, fault_names: tuple[str, ...]) -> bool:
-        return any(
-            f["name"] in fault_names and f["start"] < entry["start"] < f["end"]
-            for f in self.faults
-        )
-
-    def is_filled(self, entry: Entry) -> bool:
-        return any(
-            start < entry["end"] and entry["start"] < end
-            for start, end in self.full_intervals
-        )
-
-    def may_need_space(self, entry: Entry) -> bool:
-        return (
-            self.is_filled(entry)
-            and entry["type"] == "write"
-            and not entry["versions"][0][0].startswith(FIXED_SIZE)
-        )
-
-    def check_availability(self, entry: Entry, outcome: str) -> None:
-        for fault in self.faults[:1]:
-            if fault["name"] == "no-fault" and entry["start"] < fault["start"]:
-                is_met = outcome == NO_REPLY or outcome not in READ_FAILURES
-                if "client" in entry:
-                    self.check_rule("error at the start", is_met, entry, outcome)
-        if entry.get("client") in ("java", "new-java"):
-            self.check_java_availability(entry, outcome)
-        elif entry.get("client") in ("resp", "http", "pipeline"):
-            self.check_node_availability(entry, outcome)
-
-    def check_node_availability(self, entry: Entry, outcome: str) -> None:
-        """Ignores NO_REPLY, because a client's timeout may be below the deadline."""
-        is_healthy = any(
-            fault["start"] < entry["start"] < fault["end"]
-            and fault["name"] in SINGLE_RACK_FAULTS
-            and (
-                fault["name"] in HEALTHY_CLUSTER_FAULTS
-                or fault["node"] % 3 != entry["node"] % 3
-            )
-            for fault in self.faults
-        )
-        if is_healthy and outcome != NO_REPLY and not self.may_need_space(entry):
-            details = (entry, entry["node"], outcome)
-            is_met = outcome not in READ_FAILURES
-            self.check_rule("error from a healthy node", is_met, *details)
-
-    def check_java_availability(self, entry: Entry, outcome: str) -> None:
-        is_failure = outcome in READ_FAILURES
-        if is_failure:
-            self.java_failures[self.find_fault_name(entry)][outcome] += 1
-        if self.is_during(entry, MASKED_FAULTS) and not self.may_need_space(entry):
-            self.check_rule("error despite a quorum", not is_failure, entry, outcome)
+    def add_burst_report(self, entry: Entry) -> None:
+        self.outcome_counts.update(entry["outcomes"])
+        self.check_counts.update(entry["checks"])
+        for rule, count in entry["violation_counts"].items():
+            self.violations[rule] += [entry["violation_examples"][rule]] * count
 
     def check_history(self) -> dict[str, Any]:
         checks = {
             "write": self.check_write,
             "read": self.check_read,
             "failed_read": self.check_failed_read,
-            "pipeline": self.check_pipeline,
             "scan": self.check_scan,
-            "locate": self.check_locate,
             "silent": self.check_silent,
-            "assertion": self.check_assertion,
-            "change": lambda e: self.check_quorum(e, e["outcome"] in ACKNOWLEDGED),
+            "count": self.check_count,
+            "changes": self.check_changes,
+            "locate": self.check_locate,
+            "burst": self.add_burst_report,
+            "counts": lambda entry: self.outcome_counts.update(entry["counts"]),
+            "assertion": lambda entry: self.check_rule(entry["rule"], entry["is_met"], entry, entry["details"]),
+            "driver_failure": lambda entry: self.check_rule("driver failure", False, entry, entry["message"]),
         }
-        check_life_cycle(self.entries, self.check_rule)
         for entry in self.entries:
             if entry["type"] in checks:
                 checks[entry["type"]](entry)
-            elif entry["type"] == "driver_failure":
-                self.check_rule("driver failure", False, entry, entry["message"])
         counts = self.outcome_counts
-        write_count = sum(n for name, n in counts.items() if name.startswith("write"))
+        write_count = sum(count for name, count in counts.items() if name.startswith("write"))
         success_count = counts["write SAVED"] + counts["write SUPERSEDED"]
         if success_count <= MIN_SUCCESS_FRACTION * write_count or not counts["read OK"]:
-            self.violations["too few successes"].append(
-                f"{success_count}/{write_count}"
-            )
+            self.violations["too few successes"].append(f"{success_count}/{write_count}")
         return {
-            "key_count": len(self.partitions),
+            "key_count": len(self.written_keys),
+            "faults": Counter(fault["name"] for fault in self.faults),
+            "closed_cutoff_count": len(self.closings),
             "outcomes": dict(sorted(counts.items())),
-            "java_failures": self.java_failures,
+            "java_failures": self.availability.java_failures,
             "checks": dict(sorted(self.check_counts.items())),
-            "violation_counts": {r: len(v) for r, v in self.violations.items()},
-            "violation_examples": {r: v[:5] for r, v in self.violations.items()},
+            "violation_counts": {rule: len(examples) for rule, examples in self.violations.items()},
+            "violation_examples": {rule: examples[:5] for rule, examples in self.violations.items()},
         }
 
 
+def is_outranked(version: Version, higher: Version, outcome: str) -> bool:
+    """Returns whether `outcome` reports that `higher` is stored. A repeated reset may be SAVED."""
+    if outcome == STALE_GENERATION or higher.generation > version.generation:
+        return outcome == STALE_GENERATION
+    return outcome == "SUPERSEDED" or (outcome == "SAVED" and version.sequence == NO_SEQUENCE)
+
+
+def can_outrank(version: Version, highest: Version, outcome: str) -> bool:
+    """Returns whether `outcome` is possible if no version above `highest` is stored."""
+    if outcome == STALE_GENERATION:
+        return highest.generation > version.generation
+    return outcome != "SUPERSEDED" or highest > version
+
+
 def check_directory(directory: Path) -> int:
-    """Prints the report, and returns the exit code."""
+    """Writes `directory`/report.json, prints its violations, and returns the exit code."""
+    gc.disable()
     report = Checker(read_history(directory)).check_history()
-    print(json.dumps(report, indent=1))
-    return 1 if report["violation_counts"] else 0
+    (directory / "report.json").write_text(json.dumps(report, indent=1))
+    print(json.dumps({name: report[name] for name in ("outcomes", "violation_counts", "violation_examples")}, indent=1))
+    rules = set(report["violation_counts"])
+    return 0 if not rules else 3 if rules.issubset(AVAILABILITY_RULES) else 1
 
 
 if __name__ == "__main__":

@@ -3,19 +3,23 @@
 import base64
 import http.client
 import json
+import random
 import socket
 import ssl
 from dataclasses import dataclass
 from functools import cache
+from itertools import groupby
 from pathlib import Path
 from typing import Any, Protocol
 from urllib.parse import quote
 
-Record = tuple[str, int, bytes]
-Version = tuple[int, bytes] | None
-SilentKey = tuple[str, int, int]  # The key, its sequence and its receive time.
-HTTP_OUTCOMES = {409: "CONFLICT", 429: "OVERLOADED", 503: "UNAVAILABLE", 504: "TIMEOUT"}
+from records import NO_SEQUENCE, KeyFilter, Record, Version, parse_version
+
+Page = tuple[str, list[Record]]
+ChangePage = tuple[str, list[Record], bool]  # The last field is whether a round ended.
+HTTP_OUTCOMES = {409: ("CONFLICT", "STALE_GENERATION"), 429: ("OVERLOADED",), 503: ("UNAVAILABLE",), 504: ("TIMEOUT",)}
 SERVER_NAME = "node.lumen.internal"
+UNREACHABLE = "UNREACHABLE"
 
 
 class ServerError(Exception):
@@ -55,29 +59,50 @@ class Endpoint:
 
 
 class Client(Protocol):
+    """A `cutoff` is in Unix seconds; None selects the live records."""
+
     def put_records(self, records: list[Record]) -> list[str]: ...
 
-    def get_versions(self, keys: list[str]) -> list[Version]: ...
+    def get_records(self, keys: list[str], cutoff: int | None = None) -> list[Record | None]: ...
 
-    def scan_page(
-        self, cursor: str, last_partition: int
-    ) -> tuple[str, list[Record]]: ...
+    def get_version(self, key: str) -> Version: ...
 
-    def delete_key(self, key: str, sequence: int | None) -> str: ...
+    def scan_page(self, cursor: str, keys: KeyFilter, cutoff: int | None = None) -> Page: ...
 
-    def reset_key(self, key: str) -> None: ...
+    def poll_changes(self, cursor: str, keys: KeyFilter) -> ChangePage: ...
 
-    def list_silent(self, seconds: int, last_partition: int) -> list[SilentKey]: ...
+    def list_silent(self, seconds: int, keys: KeyFilter) -> list[Record]: ...
+
+    def count_silent(self, seconds: int, prefix: str) -> dict[str, int]:
+        """Counts by prefixes of 256 bytes, which are whole keys."""
 
     def close(self) -> None: ...
 
 
-def format_delete(version: str, sequence: int | None) -> str:
-    """Returns `generation:sequence`. The default is the sequence of `version`, or 0."""
-    generation, stored_sequence, *_ = version.split(":")
-    if sequence is None:
-        sequence = int(stored_sequence) if stored_sequence.isdigit() else 0
-    return f"{generation}:{sequence}"
+def create_resp_command(record: Record) -> tuple[Any, ...]:
+    key, sequence, value, generation, time = record
+    version = f"{generation}:{sequence}" if generation else sequence
+    if sequence == NO_SEQUENCE:
+        return "METER.RESET", key, generation
+    if value is None:
+        return "METER.DELETE", key, version
+    return ("METER.PUT", key, version, value) if time is None else ("METER.PUTAT", key, version, time, value)
+
+
+def parse_resp_outcome(reply: str | ServerError) -> str:
+    return reply.outcome if isinstance(reply, ServerError) else "SAVED" if reply == "OK" else reply
+
+
+def parse_resp_reading(key: str, reply: list[bytes] | None) -> Record | None:
+    return reply and Record(key, int(reply[0]), reply[1], None)
+
+
+def create_record(key: str, version: str, value: bytes | None, time: int | None) -> Record:
+    """Raises ValueError if `value` is present and `version` is a tombstone."""
+    parsed = parse_version(version)
+    if value is not None and not parsed.has_reading:
+        raise ValueError(f"key={key} has a value with version={version}")
+    return Record(key, parsed.sequence, (value or b"") if parsed.has_reading else None, parsed.generation, time)
 
 
 class RespClient:
@@ -133,55 +158,73 @@ class RespClient:
         raise ValueError(f"unknown RESP type in line={line!r}")
 
     def put_records(self, records: list[Record]) -> list[str]:
-        """Sends an even number of records as one batch, and an odd one pipelined."""
-        if len(records) % 2 == 0:
-            return self.call_command("METER.MPUT", *(x for r in records for x in r))
-        replies = self.call_pipeline([("METER.PUT", *record) for record in records])
-        return [r.outcome if isinstance(r, ServerError) else r for r in replies]
+        """Pipelines the records. For an even number, adjacent readings are one batch."""
+        commands = list(map(create_resp_command, records))
+        if len(records) % 2 == 1:
+            return list(map(parse_resp_outcome, self.call_pipeline(commands)))
+        batches, sizes, outcomes = [], [], []
+        for name, iterator in groupby(commands, lambda command: command[0]):
+            group = list(iterator)
+            if "PUT" in name:
+                batches.append((name.replace("PUT", "MPUT"), *(x for c in group for x in c[1:])))
+                sizes.append(len(group))
+            else:
+                batches += group
+                sizes += [1] * len(group)
+        for size, reply in zip(sizes, self.call_pipeline(batches), strict=True):
+            outcomes += reply if isinstance(reply, list) else [parse_resp_outcome(reply)] * size
+        return outcomes
 
-    def get_versions(self, keys: list[str]) -> list[Version]:
-        if len(keys) == 1:
-            replies = [self.call_command("METER.GET", keys[0])]
-        else:
+    def get_records(self, keys: list[str], cutoff: int | None = None) -> list[Record | None]:
+        if cutoff is None and len(keys) > 1:
             replies = self.call_command("METER.MGET", *keys)
-        return [reply and (int(reply[0]), reply[1]) for reply in replies]
+        else:
+            options = () if cutoff is None else ("CUTOFF", cutoff)
+            replies = self.call_checked_pipeline([("METER.GET", key, *options) for key in keys])
+        return [parse_resp_reading(*pair) for pair in zip(keys, replies, strict=True)]
 
-    def scan_page(self, cursor: str, last_partition: int) -> tuple[str, list[Record]]:
-        next_cursor, rows = self.call_command(
-            "METER.SCAN", cursor, "PARTITIONS", 0, last_partition
-        )
-        return next_cursor.decode(), [(k.decode(), int(s), v) for k, s, v in rows]
-
-    def delete_key(self, key: str, sequence: int | None) -> str:
-        version = self.call_command("METER.VERSION", key).decode()
-        return self.call_command("METER.DELETE", key, format_delete(version, sequence))
-
-    def reset_key(self, key: str) -> None:
-        self.call_command("METER.RESET", key, self.call_command("METER.VERSION", key))
-
-    def list_silent(self, seconds: int, last_partition: int) -> list[SilentKey]:
-        cursor, keys = None, []
-        while cursor != b"0":
-            cursor, rows = self.call_command(
-                "METER.SILENT", cursor or 0, seconds, "PARTITIONS", 0, last_partition
-            )
-            keys += [(k.decode(), int(s), int(received)) for k, s, received in rows]
-        return keys
-
-    def locate_keys(self, keys: list[str]) -> list[dict[str, int | None]]:
-        """Maps each home's name to its sequence: -1 if absent, None if unreachable."""
-        locations = []
-        for reply in self.call_pipeline([("METER.LOCATE", key) for key in keys]):
+    def call_checked_pipeline(self, commands: list[tuple[Any, ...]]) -> list[Any]:
+        """Raises the first error reply."""
+        replies = self.call_pipeline(commands)
+        for reply in replies:
             if isinstance(reply, ServerError):
                 raise reply
-            locations.append({n.decode(): parse_home_sequence(s) for n, s in reply})
-        return locations
+        return replies
+
+    def get_version(self, key: str) -> Version:
+        return parse_version(self.call_command("METER.VERSION", key).decode())
+
+    def scan_page(self, cursor: str, keys: KeyFilter, cutoff: int | None = None) -> Page:
+        options = () if cutoff is None else ("CUTOFF", cutoff, "MATCH", keys.pattern)
+        next_cursor, rows = self.call_command("METER.SCAN", cursor, "PARTITIONS", *keys[1:], "VERSIONS", *options)
+        return next_cursor.decode(), [create_record(k.decode(), v.decode(), value, None) for k, v, value in rows]
+
+    def poll_changes(self, cursor: str, keys: KeyFilter) -> ChangePage:
+        options = ("PARTITIONS", *keys[1:], "MATCH", keys.pattern, "COUNT", random.choice((20, 1000)))
+        next_cursor, rows, has_ended = self.call_command("METER.CHANGES", cursor, *options)
+        records = [create_record(k.decode(), v.decode(), value, int(time)) for k, v, time, value in rows]
+        return next_cursor.decode(), records, bool(int(has_ended))
+
+    def list_silent(self, seconds: int, keys: KeyFilter) -> list[Record]:
+        cursor, records = None, []
+        options = ("PARTITIONS", *keys[1:], "MATCH", keys.pattern, "VERSIONS")
+        while cursor != b"0":
+            cursor, rows = self.call_command("METER.SILENT", cursor or 0, seconds, *options)
+            records += [create_record(k.decode(), v.decode(), None, int(time)) for k, v, time in rows]
+        return records
+
+    def count_silent(self, seconds: int, prefix: str) -> dict[str, int]:
+        rows = self.call_command("METER.SILENTCOUNT", seconds, "MATCH", f"{prefix}*", "PREFIX", 256)
+        return {key.decode(): int(count) for key, count in rows}
+
+    def locate_keys(self, keys: list[str]) -> list[dict[str, str]]:
+        """Maps each home's name to its version, or to UNREACHABLE."""
+        replies = self.call_checked_pipeline([("METER.LOCATE", key, "VERSIONS") for key in keys])
+        return [{name.decode(): parse_home_version(version) for name, version in reply} for reply in replies]
 
 
-def parse_home_sequence(reply: bytes | str | None) -> int | None:
-    if reply in (b"UNREACHABLE", "UNREACHABLE"):
-        return None
-    return -1 if reply is None else int(reply)
+def parse_home_version(reply: bytes | str | None) -> str:
+    return reply.decode() if isinstance(reply, bytes) else reply or "0:none"
 
 
 class HttpClient:
@@ -216,75 +259,98 @@ class HttpClient:
         return parse_json_response(status, data)
 
     def put_records(self, records: list[Record]) -> list[str]:
-        if len(records) == 1:
-            key, sequence, value = records[0]
-            status, _, data = self.send_request(
-                "PUT", f"/v1/meters/{quote(key)}", value, Lumen_Sequence=str(sequence)
-            )
-            return [parse_json_response(status, data)["outcome"]]
+        """Sends adjacent readings as one batch, and each tombstone alone, in order."""
+        outcomes = []
+        for is_reading, iterator in groupby(records, lambda record: record.value is not None):
+            group = list(iterator)
+            for batch in [group] if is_reading else [[record] for record in group]:
+                try:
+                    outcomes += self.put_batch(batch) if len(batch) > 1 else [self.put_record(batch[0])]
+                except ServerError as error:
+                    outcomes += [error.outcome] * len(batch)
+        return outcomes
+
+    def put_record(self, record: Record) -> str:
+        key, sequence, value, generation, time = record
+        path, headers = f"/v1/meters/{quote(key)}", {"Lumen_Sequence": f"{generation}:{sequence}"}
+        if time is not None:
+            headers["Lumen_Time"] = str(time)
+        if sequence == NO_SEQUENCE:
+            status, _, data = self.send_request("POST", f"{path}:reset", Lumen_Generation=str(generation))
+        else:
+            status, _, data = self.send_request("DELETE" if value is None else "PUT", path, value, **headers)
+        return parse_json_response(status, data)["outcome"]
+
+    def put_batch(self, records: list[Record]) -> list[str]:
         rows = [
-            {"key": key, "sequence": str(sequence), "value_base64": encode_base64(v)}
-            for key, sequence, v in records
+            {"key": key, "sequence": str(sequence), "value_base64": base64.b64encode(value).decode()}
+            | ({"generation": str(generation)} if generation else {})
+            | ({} if time is None else {"time": time})
+            for key, sequence, value, generation, time in records
         ]
         return self.request_json("/v1/meters:batchPut", {"records": rows})["outcomes"]
 
-    def get_versions(self, keys: list[str]) -> list[Version]:
+    def get_records(self, keys: list[str], cutoff: int | None = None) -> list[Record | None]:
+        query = "" if cutoff is None else f"?cutoff={cutoff}"
         if len(keys) > 1:
-            rows = self.request_json("/v1/meters:batchGet", {"keys": keys})["records"]
-            return [row and parse_json_record(row)[1:] for row in rows]
-        status, headers, data = self.send_request("GET", f"/v1/meters/{quote(keys[0])}")
-        if status not in (200, 404):
+            rows = self.request_json(f"/v1/meters:batchGet{query}", {"keys": keys})["records"]
+            return [row and parse_json_record(row) for row in rows]
+        status, headers, data = self.send_request("GET", f"/v1/meters/{quote(keys[0])}{query}")
+        if status == 404:
+            return [None if cutoff else create_record(keys[0], headers["Lumen-Version"], None, None)]
+        if status != 200:
             parse_json_response(status, data)
-        return [(int(headers["Lumen-Sequence"]), data) if status == 200 else None]
+        return [create_record(keys[0], headers["Lumen-Version"], data, int(headers["Lumen-Received-At"]))]
 
-    def scan_page(self, cursor: str, last_partition: int) -> tuple[str, list[Record]]:
-        query = f"cursor={cursor}&last_partition={last_partition}"
-        page = self.request_json(f"/v1/meters?{query}")
+    def get_version(self, key: str) -> Version:
+        return self.get_records([key])[0].version
+
+    def scan_page(self, cursor: str, keys: KeyFilter, cutoff: int | None = None) -> Page:
+        options = "" if cutoff is None else f"&cutoff={cutoff}&match={quote(keys.pattern)}"
+        page = self.request_json(f"/v1/meters?cursor={cursor}&{format_range(keys)}{options}")
         return page["cursor"], [parse_json_record(row) for row in page["records"]]
 
-    def delete_key(self, key: str, sequence: int | None) -> str:
-        path = f"/v1/meters/{quote(key)}"
-        argument = format_delete(self.fetch_version(path), sequence)
-        status, _, data = self.send_request("DELETE", path, Lumen_Sequence=argument)
-        return parse_json_response(status, data)["outcome"]
+    def poll_changes(self, cursor: str, keys: KeyFilter) -> ChangePage:
+        query = f"match={quote(keys.pattern)}&{format_range(keys)}&count={random.choice((20, 1000))}"
+        status, _, data = self.send_request("POST", f"/v1/meters:changes?{query}", cursor.encode())
+        page = parse_json_response(status, data)
+        records = [create_record(r["key"], r["version"], decode_value(r), r["time"]) for r in page["records"]]
+        return page["cursor"], records, page["round_ended"]
 
-    def fetch_version(self, path: str) -> str:
-        status, headers, data = self.send_request("GET", path)
-        if status not in (200, 404):
-            parse_json_response(status, data)
-        return headers["Lumen-Version"]
-
-    def reset_key(self, key: str) -> None:
-        path = f"/v1/meters/{quote(key)}"
-        status, _, data = self.send_request(
-            "POST", f"{path}:reset", Lumen_Version=self.fetch_version(path)
-        )
-        parse_json_response(status, data)
-
-    def list_silent(self, seconds: int, last_partition: int) -> list[SilentKey]:
-        path = f"/v1/meters:silent?seconds={seconds}&last_partition={last_partition}"
-        cursor, rows = None, []
+    def list_silent(self, seconds: int, keys: KeyFilter) -> list[Record]:
+        path = f"/v1/meters:silent?seconds={seconds}&match={quote(keys.pattern)}&{format_range(keys)}"
+        cursor, records = None, []
         while cursor != "0":
             page = self.request_json(f"{path}&cursor={cursor or 0}")
-            cursor, rows = page["cursor"], rows + page["records"]
-        return [(r["key"], int(r["sequence"]), r["received_at"]) for r in rows]
+            cursor = page["cursor"]
+            records += map(parse_json_record, page["records"])
+        return records
+
+    def count_silent(self, seconds: int, prefix: str) -> dict[str, int]:
+        query = f"seconds={seconds}&match={quote(prefix)}*&prefix_length=256"
+        return {row["prefix"]: row["count"] for row in self.request_json(f"/v1/meters:silentCount?{query}")["prefixes"]}
 
 
-def encode_base64(value: bytes) -> str:
-    return base64.b64encode(value).decode()
+def format_range(keys: KeyFilter) -> str:
+    return f"first_partition={keys.first_partition}&last_partition={keys.last_partition}"
 
 
-def parse_json_record(row: dict[str, str]) -> Record:
-    return row["key"], int(row["sequence"]), base64.b64decode(row["value_base64"])
+def decode_value(row: dict[str, Any]) -> bytes | None:
+    return base64.b64decode(row["value_base64"]) if "value_base64" in row else None
+
+
+def parse_json_record(row: dict[str, Any]) -> Record:
+    version = f"{row.get('generation', 0)}:{row['sequence']}"
+    return create_record(row["key"], version, decode_value(row), row["received_at"])
 
 
 def parse_json_response(status: int, data: bytes) -> Any:
+    body = json.loads(data)
     if status == 200:
-        return json.loads(data)
-    outcome = HTTP_OUTCOMES.get(status)
-    if outcome is None or json.loads(data).get("outcome") != outcome:
+        return body
+    if body.get("outcome") not in HTTP_OUTCOMES.get(status, ()):
         raise ServerError(f"HTTP_{status} {data!r}")
-    raise ServerError(outcome)
+    raise ServerError(f"{body['outcome']} {body['error']}")
 
 
 class JavaClient:
@@ -300,8 +366,8 @@ class JavaClient:
         self.reader.close()
         self.stream.close()
 
-    def call_method(self, *words: str) -> list[str]:
-        self.stream.sendall(" ".join(words).encode() + b"\n")
+    def call_method(self, *words: object) -> list[str]:
+        self.stream.sendall(" ".join(map(str, words)).encode() + b"\n")
         line = self.reader.readline()
         if not line.endswith("\n"):
             raise ConnectionError("the adapter closed the connection inside a reply")
@@ -311,29 +377,36 @@ class JavaClient:
         return results
 
     def put_records(self, records: list[Record]) -> list[str]:
-        return self.call_method("put", *(f"{k},{s},{v.hex()}" for k, s, v in records))
+        words = (f"{r.key},{r.version},{(r.value or b'').hex()},{r.time or ''}" for r in records)
+        return self.call_method("put", *words)
 
-    def get_versions(self, keys: list[str]) -> list[Version]:
-        words = self.call_method("get", *keys)
-        return [None if word == "-" else parse_word(word)[1:] for word in words]
+    def delete_current(self, key: str) -> str:
+        return self.call_method("delete", key)[0]
 
-    def scan_page(self, cursor: str, last_partition: int) -> tuple[str, list[Record]]:
-        next_cursor, *words = self.call_method("scan", cursor, str(last_partition))
-        return next_cursor, [parse_word(word) for word in words]
+    def get_records(self, keys: list[str], cutoff: int | None = None) -> list[Record | None]:
+        words = self.call_method("get", cutoff or 0, *keys)
+        return [None if word == "-" else parse_word(word) for word in words]
 
-    def delete_key(self, key: str, sequence: int | None) -> str:
-        arguments = [] if sequence is None else [str(sequence)]
-        return self.call_method("delete", key, *arguments)[0]
+    def get_version(self, key: str) -> Version:
+        return parse_version(self.call_method("version", key)[0])
 
-    def reset_key(self, key: str) -> None:
-        self.call_method("reset", key)
+    def scan_page(self, cursor: str, keys: KeyFilter, cutoff: int | None = None) -> Page:
+        next_cursor, *words = self.call_method("scan", keys.pattern, *keys[1:], cursor, cutoff or 0)
+        return next_cursor, list(map(parse_word, words))
 
-    def list_silent(self, seconds: int, last_partition: int) -> list[SilentKey]:
-        words = self.call_method("silent", str(seconds), str(last_partition))
-        rows = (word.split(",") for word in words)
-        return [(key, int(sequence), int(received)) for key, sequence, received in rows]
+    def poll_changes(self, cursor: str, keys: KeyFilter) -> ChangePage:
+        count = random.choice((20, 1000))
+        next_cursor, has_ended, *words = self.call_method("changes", keys.pattern, *keys[1:], cursor, count)
+        return next_cursor, list(map(parse_word, words)), has_ended == "true"
+
+    def list_silent(self, seconds: int, keys: KeyFilter) -> list[Record]:
+        return list(map(parse_word, self.call_method("silent", keys.pattern, *keys[1:], seconds)))
+
+    def count_silent(self, seconds: int, prefix: str) -> dict[str, int]:
+        rows = (word.split(",") for word in self.call_method("count", f"{prefix}*", seconds))
+        return {key: int(count) for key, count in rows}
 
 
 def parse_word(word: str) -> Record:
-    key, sequence, value = word.split(",")
-    return key, int(sequence), bytes.fromhex(value)
+    key, version, value, time = word.split(",")
+    return create_record(key, version, bytes.fromhex(value) or None, int(time))

@@ -11,16 +11,9 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 
 from backups import export_records, import_records
 from clients import HttpClient, JavaClient, RespClient, ServerError
-from history import BULK, Recorder
+from history import BULK, Recorder, Row
 from java_adapter import FAULTY_JAVA, GROUP_IDS, JavaAdapter
-from local_cluster import (
-    LocalCluster,
-    get_endpoint,
-    get_status,
-    is_full,
-    is_ready,
-    wait_until,
-)
+from local_cluster import LocalCluster, get_endpoint, get_status, is_full, is_ready, wait_until
 
 JOIN_COUNT = 3
 MAX_FILLER_BATCH_COUNT = 1000
@@ -32,9 +25,7 @@ DiskFault = Callable[[int], None]
 class Faults:
     """Each fault takes the index of a member, and undoes itself before it returns."""
 
-    def __init__(
-        self, cluster: LocalCluster, recorder: Recorder, adapter: JavaAdapter
-    ) -> None:
+    def __init__(self, cluster: LocalCluster, recorder: Recorder, adapter: JavaAdapter) -> None:
         self.adapter = adapter
         self.cluster = cluster
         self.recorder = recorder
@@ -49,13 +40,13 @@ class Faults:
 
     def write_through_adapter(self, keys: list[str]) -> list[str]:
         with suppress(OSError), closing(JavaClient(self.adapter.socket_path)) as client:
-            return self.recorder.write_versions(client, [(key, 1, 0) for key in keys])
+            return self.recorder.write_rows(client, [Row(key, "0:1") for key in keys])
         return []
 
     def write_markers(self, index: int) -> None:
         keys = self.create_marker_keys()
         with suppress(OSError, ServerError), closing(self.connect_to(index)) as client:
-            self.recorder.write_versions(client, [(key, 1, 0) for key in keys])
+            self.recorder.write_rows(client, [Row(key, "0:1") for key in keys])
 
     def connect_to(self, index: int) -> RespClient:
         return RespClient(get_endpoint(index), 30)
@@ -65,7 +56,7 @@ class Faults:
         with closing(self.connect_to(index)) as client:
             keys = self.marker_keys[-1000:]
             name = f"node-{index}"
-            self.recorder.locate_keys(client, keys, ready_node=name, restart=restart)
+            self.recorder.locate_keys(client, keys, ready_node=name, uptime=time.monotonic() - restart)
 
     def start_and_inspect(self, index: int) -> None:
         restart = time.monotonic()
@@ -188,10 +179,7 @@ class Faults:
         The damaged node and the rack that missed those writes must not form a quorum.
         """
         cluster = self.cluster
-        current_rack, stale_rack = (
-            cluster.get_rack(index + 1),
-            cluster.get_rack(index + 2),
-        )
+        current_rack, stale_rack = (cluster.get_rack(index + 1), cluster.get_rack(index + 2))
         if damage in (cluster.restore_copy, cluster.restore_in_place):
             cluster.take_snapshots([index])
             time.sleep(2)
@@ -218,12 +206,17 @@ class Faults:
         cluster.signal_nodes(current_rack, SIGCONT)
         self.inspect_when_ready(index, restart)
 
-    def wait_for_next_epoch(self, index: int) -> None:
+    def wait_for_ring_change(self, index: int) -> None:
+        """Returns when the node has a joint ring, or other members. Cut-offs also raise the epoch."""
+
+        def has_changed() -> bool:
+            status = client.request_json("/v1/status")
+            disk_id_sets.add(frozenset(node["disk_id"] for node in status["nodes"] if node["in_ring"]))
+            return status["ring_kind"] == "JOINT" or len(disk_id_sets) > 1
+
+        disk_id_sets: set[frozenset[str]] = set()
         with closing(HttpClient(get_endpoint(index))) as client:
-            epoch = client.request_json("/v1/status")["epoch"]
-            wait_until(
-                lambda: client.request_json("/v1/status")["epoch"] > epoch, "new epoch"
-            )
+            wait_until(has_changed, "ring change")
 
     def interrupt_replacement(self, fault: Callable[[int], None], index: int) -> None:
         """Erases a disk, and applies `fault` when the replacement's epoch begins."""
@@ -232,7 +225,7 @@ class Faults:
         self.cluster.erase_disk(index)
         restart = time.monotonic()
         self.cluster.start_nodes([index])
-        self.wait_for_next_epoch(self.cluster.get_rack(index + 1)[0])
+        self.wait_for_ring_change(self.cluster.get_rack(index + 1)[0])
         fault(index)
         self.inspect_when_ready(index, restart)
 
@@ -252,7 +245,7 @@ class Faults:
         restart = time.monotonic()
         self.cluster.start_nodes(indexes)
         self.cluster.members += indexes
-        self.wait_for_next_epoch(index)
+        self.wait_for_ring_change(index)
         self.cluster.signal_nodes([index, indexes[0]], SIGKILL)
         self.cluster.start_nodes([index, indexes[0]])
         for new_index in indexes:
@@ -268,9 +261,7 @@ class Faults:
 
     def isolate_clients(self, rack_index: int) -> None:
         for group_id in GROUP_IDS.values():
-            self.cluster.drop_client_packets(
-                group_id, self.cluster.get_rack(rack_index)
-            )
+            self.cluster.drop_client_packets(group_id, self.cluster.get_rack(rack_index))
 
     def cut_clients_off_from_rack(self, index: int) -> None:
         """The Java clients must forward, so that the rack still gets their writes."""
@@ -322,12 +313,8 @@ class Faults:
         """Adds keys until a whole batch is refused. It lasts; set LUMEN_MEMORY_LIMIT."""
         with closing(self.connect_to(index)) as client:
             for batch_index in range(MAX_FILLER_BATCH_COUNT):
-                versions = [
-                    (f"{BULK}-fill-{batch_index}-{n}", 1, 0) for n in range(100)
-                ]
-                if set(self.recorder.write_versions(client, versions)) == {
-                    "OVERLOADED"
-                }:
+                rows = [Row(f"{BULK}-fill-{batch_index}-{n}", "0:1") for n in range(100)]
+                if set(self.recorder.write_rows(client, rows)) == {"OVERLOADED"}:
                     return
         raise RuntimeError(f"no refusal in batch_count={MAX_FILLER_BATCH_COUNT}")
 
@@ -339,9 +326,7 @@ class Faults:
         for volume in map(self.cluster.get_volume, self.cluster.members):
             (volume / "filler").unlink()
         keys = self.create_marker_keys()
-        wait_until(
-            lambda: set(self.write_through_adapter(keys)) == {"SAVED"}, "saved new keys"
-        )
+        wait_until(lambda: set(self.write_through_adapter(keys)) == {"SAVED"}, "saved new keys")
 
     def check_progress(self) -> None:
         """For at least 20 s, requires that each of 4 new keys is saved within 15 s."""
@@ -398,8 +383,7 @@ class Faults:
             "kill-client": partial(self.interrupt_write, self.kill_client),
             "pause-client-and-roll-back-voter": self.roll_back_voter,
             "pause-client-and-erase-voter": partial(
-                self.interrupt_write,
-                partial(self.damage_disk, cluster.erase_disk, False),
+                self.interrupt_write, partial(self.damage_disk, cluster.erase_disk, False)
             ),
             "kill": partial(self.restart_node, SIGKILL, 2),
             "terminate": partial(self.restart_node, SIGTERM, 0),
@@ -419,22 +403,14 @@ class Faults:
             "corrupt": partial(self.damage_disk, cluster.corrupt_disk, False),
             "rollback": partial(self.damage_disk, cluster.restore_in_place, False),
         }
-        for damage in (
-            cluster.erase_disk,
-            cluster.restore_copy,
-            cluster.restore_in_place,
-        ):
+        for damage in (cluster.erase_disk, cluster.restore_copy, cluster.restore_in_place):
             name = damage.__name__.replace("_", "-") + "-with-hidden-copy"
             faults[name] = partial(self.damage_disk, damage, True)
         return faults | {
             "join": self.join_nodes,
             "evict-and-rejoin": self.evict_node,
-            "partition-during-replacement": partial(
-                self.interrupt_replacement, self.isolate_racks_in_turn
-            ),
-            "kill-all-and-erase-during-replacement": partial(
-                self.interrupt_replacement, self.kill_all_and_erase
-            ),
+            "partition-during-replacement": partial(self.interrupt_replacement, self.isolate_racks_in_turn),
+            "kill-all-and-erase-during-replacement": partial(self.interrupt_replacement, self.kill_all_and_erase),
             "remove-live": partial(self.remove_node, False),
             "remove-dead": partial(self.remove_node, True),
             "isolate-racks-in-turn": self.isolate_racks_in_turn,

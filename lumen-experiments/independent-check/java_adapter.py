@@ -13,22 +13,21 @@ NEW_JAVA = "new-java"
 GROUP_IDS = {"java": 61001, FAULTY_JAVA: 61002, NEW_JAVA: 61003}
 
 
+def create_java_command(installation: Path, source_name: str, *extra_options: str) -> list[str | Path]:
+    java_home = subprocess.check_output([installation / "bin/find-jdk"], text=True)
+    (jar,) = installation.glob("client/lumen-client-*[0-9].jar")
+    options = ["--enable-native-access=ALL-UNNAMED", "-Xmx1g", "-XX:+UseSerialGC", f"--class-path={jar}"]
+    return [f"{java_home.strip()}/bin/java", *options, *extra_options, Path(__file__).with_name(source_name)]
+
+
 class JavaAdapter:
     """Runs JavaClientAdapter.java on the socket `directory`/`name`.socket."""
 
-    def __init__(
-        self, installation: Path, directory: Path, seeds: list[Endpoint], name: str
-    ) -> None:
-        java_home = subprocess.check_output([installation / "bin/find-jdk"], text=True)
-        (jar,) = installation.glob("client/lumen-client-*[0-9].jar")
+    def __init__(self, installation: Path, directory: Path, seeds: list[Endpoint], name: str) -> None:
         self.name = name
         self.socket_path = directory / f"{name}.socket"
         self.command: list[str | Path] = [
-            f"{java_home.strip()}/bin/java",
-            "--enable-native-access=ALL-UNNAMED",
-            "-Xmx512m",
-            f"--class-path={jar}",
-            Path(__file__).with_name("JavaClientAdapter.java"),
+            *create_java_command(installation, "JavaClientAdapter.java"),
             self.socket_path,
             ",".join(f"{seed.host}:{seed.port}" for seed in seeds),
             *([seeds[0].credentials] if seeds[0].credentials else []),
@@ -37,9 +36,7 @@ class JavaAdapter:
 
     def start_process(self) -> None:
         self.socket_path.unlink(missing_ok=True)
-        self.process = subprocess.Popen(
-            self.command, stdout=subprocess.PIPE, text=True, group=GROUP_IDS[self.name]
-        )
+        self.process = subprocess.Popen(self.command, stdout=subprocess.PIPE, text=True, group=GROUP_IDS[self.name])
         assert self.process.stdout is not None
         if (line := self.process.stdout.readline()) != "listening\n":
             self.close()

@@ -8,7 +8,6 @@ import shutil
 import subprocess
 import threading
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
@@ -16,15 +15,15 @@ from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from clients import RespClient, ServerError
-from history import LIFE_CYCLE, Recorder, create_value
+from history import COMMITTED, Recorder, Row
 from java_adapter import GROUP_IDS
-from life_cycle import Change
 from local_cluster import wait_until
+from records import NEVER_WRITTEN, Version
 from workload import Target
 
 BROKER = "127.0.0.1:9092"
 CONVERTER = "org.apache.kafka.connect.converters.ByteArrayConverter"
-INVALID_RECORD = "invalid,no-sequence,00"
+INVALID_RECORD = "invalid,0,no-sequence,1,00"
 BROKER_SETTINGS = f"""
 process.roles=broker,controller
 node.id=1
@@ -56,6 +55,7 @@ connector.class=io.lumen.kafka.LumenSinkConnector
 topics=readings
 tasks.max=2
 lumen.delete.enabled=true
+lumen.time.source=header
 consumer.override.isolation.level=read_committed
 errors.tolerance=all
 errors.deadletterqueue.topic.name=readings-rejected
@@ -67,10 +67,9 @@ def parse_offsets(line: str) -> list[tuple[int, ...]]:
     return [tuple(map(int, word.split(","))) for word in line.split()]
 
 
-def format_record(change: Change) -> str:
-    key, rank, kind, sequence = change
-    value = create_value(key, sequence, rank) if kind == "put" else b""
-    return f"{key},{sequence},{value.hex()}"
+def format_row(row: Row) -> str:
+    key, sequence, value, generation, stated_time = row.create_record()
+    return f"{key},{generation},{sequence},{stated_time},{(value or b'').hex()}"
 
 
 class KafkaLoad:
@@ -82,16 +81,14 @@ class KafkaLoad:
         self.processes: list[subprocess.Popen[str]] = []
         self.has_committed = threading.Event()
         self.is_stopping = threading.Event()
-        self.ranks: Counter[str] = Counter()
+        self.versions: dict[str, Version] = {}
 
     def write_settings(self, name: str, *lines: str) -> Path:
         path = self.directory / f"{name}.properties"
         path.write_text("\n".join(lines))
         return path
 
-    def start_java(
-        self, *arguments: str | Path, jars: str = ""
-    ) -> subprocess.Popen[str]:
+    def start_java(self, *arguments: str | Path, jars: str = "") -> subprocess.Popen[str]:
         find_jdk = self.target.installation / "bin/find-jdk"
         java = subprocess.check_output([find_jdk], text=True).strip() + "/bin/java"
         options = ["-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
@@ -134,10 +131,7 @@ class KafkaLoad:
                 f"offset.storage.file.filename={self.directory}/offsets",
             ),
             self.write_settings(
-                "connector",
-                CONNECTOR_SETTINGS,
-                f"lumen.seeds={seeds}",
-                f"lumen.credentials.directory={credentials}",
+                "connector", CONNECTOR_SETTINGS, f"lumen.seeds={seeds}", f"lumen.credentials.directory={credentials}"
             ),
         )
 
@@ -162,23 +156,25 @@ class KafkaLoad:
             "kill-kafka-broker": self.kill_broker,
         }
 
-    def create_change(self) -> Change:
+    def create_row(self) -> Row:
         """Chooses from a sliding window of keys, so that no later write hides a loss."""
-        key = f"{LIFE_CYCLE}-kafka-{len(self.ranks) + random.randrange(-60, 20)}"
-        self.ranks[key] += 1
-        kind = "put" if random.random() < 0.8 else "delete"
-        return Change(key, self.ranks[key], kind, self.ranks[key])
+        key = f"kafka-{len(self.versions) + random.randrange(-60, 20)}"
+        generation, sequence, _ = self.versions.get(key, NEVER_WRITTEN)
+        if random.random() < 0.1:
+            generation, sequence = max(generation + 1, int(1000 * time.time())), -1
+        self.versions[key] = Version(generation, sequence + 1, random.random() < 0.2)
+        return Row(key, str(self.versions[key]), 0, int(time.time()))
 
-    def produce_changes(self, adapter: subprocess.Popen[str]) -> None:
-        pending: dict[tuple[int, ...], tuple[float, Change]] = {}
+    def produce_rows(self, adapter: subprocess.Popen[str]) -> None:
+        pending: dict[tuple[int, ...], tuple[float, Row]] = {}
         invalid_offsets: list[tuple[int, ...]] = []
         while pending or not self.is_stopping.is_set():
             start, count = time.monotonic(), 0 if self.is_stopping.is_set() else 50
-            changes = [self.create_change() for _ in range(count)]
-            words = [*map(format_record, changes), INVALID_RECORD]
+            rows = [self.create_row() for _ in range(count)]
+            words = [*map(format_row, rows), INVALID_RECORD]
             print(*words, file=adapter.stdin, flush=True)
             offsets = parse_offsets(adapter.stdout.readline())
-            pending |= {o: (start, change) for o, change in zip(offsets, changes)}
+            pending |= {o: (start, row) for o, row in zip(offsets, rows)}
             committed, keys = dict(parse_offsets(adapter.stdout.readline())), set()
             invalid_offsets.append(offsets[-1])
             expected = sum(o[1] < committed.get(o[0], 0) for o in invalid_offsets)
@@ -186,10 +182,9 @@ class KafkaLoad:
             details = (actual, expected)
             self.recorder.record_assertion("dead letter lost", actual >= expected, details)
             for offset in [o for o in pending if o[1] < committed.get(o[0], 0)]:
-                start, change = pending.pop(offset)
-                fields = change._asdict()
-                self.recorder.append_entry("change", start, outcome="SAVED", **fields)
-                keys.add(change.key)
+                start, row = pending.pop(offset)
+                self.recorder.append_entry("write", start, rows=[row], outcomes=[COMMITTED])
+                keys.add(row.key)
             if keys:
                 self.has_committed.set()
                 self.read_keys(sorted(keys))
@@ -213,7 +208,7 @@ class KafkaLoad:
                 self.start_broker()
                 self.start_worker()
                 adapter = self.start_java(source, BROKER, jars=jars)
-                producer = executor.submit(self.produce_changes, adapter)
+                producer = executor.submit(self.produce_rows, adapter)
                 wait_until(self.has_committed.is_set, "committed offset")
                 yield
                 self.is_stopping.set()

@@ -19,11 +19,7 @@ RECOVERY_TIMEOUT_SECONDS = 120
 STATUS_THREAD_COUNT = 8
 
 
-def wait_until(
-    condition: Callable[[], bool],
-    description: str,
-    timeout: float = RECOVERY_TIMEOUT_SECONDS,
-) -> None:
+def wait_until(condition: Callable[[], bool], description: str, timeout: float = RECOVERY_TIMEOUT_SECONDS) -> None:
     deadline = time.monotonic() + timeout
     while not condition():
         if time.monotonic() > deadline:
@@ -67,6 +63,16 @@ def is_ready(index: int) -> bool:
     return status["voting"] and any(map(is_full, nodes))
 
 
+def read_worker_cpu_seconds(pid: int) -> float:
+    """Returns the CPU time of the threads that a node uses only while it is saturated."""
+    nanoseconds = 0
+    for task in Path(f"/proc/{pid}/task").glob("*"):
+        with suppress(OSError):
+            if (task / "comm").read_text().startswith("lumen-worker"):
+                nanoseconds += int((task / "schedstat").read_text().split()[0])
+    return nanoseconds / 1e9
+
+
 def format_addresses(indexes: Iterable[int]) -> str:
     return "{" + ",".join(get_endpoint(index).host for index in indexes) + "}"
 
@@ -80,13 +86,7 @@ def add_filter_rule(hook: str, rule: str) -> None:
 class LocalCluster:
     """Node `index` is in rack `index % 3`. Requires a private network namespace."""
 
-    def __init__(
-        self,
-        installation: Path,
-        directory: Path,
-        node_count: int,
-        small_rack_count: int,
-    ) -> None:
+    def __init__(self, installation: Path, directory: Path, node_count: int, small_rack_count: int) -> None:
         if len(subprocess.check_output(["ip", "-o", "link", "show", "up"])) > 0:
             raise RuntimeError("a network link is up; run this under `unshare --net`")
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -97,6 +97,7 @@ class LocalCluster:
         self.small_rack_count = small_rack_count
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.node_variables: dict[str, str] = {}
+        self.worker_cpu_seconds = 0.0
         credentials = str(directory / "credentials")
         command = [self.launcher, "credentials", "create", "--directory", credentials]
         subprocess.run(command, check=True, capture_output=True)
@@ -169,10 +170,7 @@ class LocalCluster:
                 command.append("--profile=small")
             with (self.directory / f"node-{index}.log").open("a") as log:
                 self.processes[index] = subprocess.Popen(
-                    command,
-                    stdout=log,
-                    stderr=log,
-                    env=os.environ | self.node_variables,
+                    command, stdout=log, stderr=log, env=os.environ | self.node_variables
                 )
 
     def initialize_ring(self) -> None:
@@ -184,6 +182,8 @@ class LocalCluster:
     def signal_nodes(self, indexes: Iterable[int], number: signal.Signals) -> None:
         """Returns when the processes have exited or stopped, if `number` does that."""
         processes = [self.processes[index] for index in indexes]
+        if number in (signal.SIGKILL, signal.SIGTERM):
+            self.worker_cpu_seconds += sum(read_worker_cpu_seconds(p.pid) for p in processes if p.poll() is None)
         for process in processes:
             process.send_signal(number)
         if number == signal.SIGSTOP:
@@ -205,13 +205,9 @@ class LocalCluster:
             return status["ring_kind"] == "STABLE" and names == expected
 
         with ThreadPoolExecutor(STATUS_THREAD_COUNT) as executor:
-            return all(executor.map(is_ready, self.members)) and all(
-                executor.map(has_expected_ring, self.members)
-            )
+            return all(executor.map(is_ready, self.members)) and all(executor.map(has_expected_ring, self.members))
 
-    def drop_packets(
-        self, sources: list[int], destinations: list[int], percent: int = 100
-    ) -> None:
+    def drop_packets(self, sources: list[int], destinations: list[int], percent: int = 100) -> None:
         """Drops on input, so that the sender's system call succeeds."""
         rule = (
             f"ip saddr {format_addresses(sources)} "
@@ -251,10 +247,7 @@ class LocalCluster:
 
     def restore_in_place(self, index: int) -> None:
         """Keeps the inodes and birth times, like a block-level rollback."""
-        snapshot, target = (
-            self.get_snapshot_directory(index),
-            self.get_data_directory(index),
-        )
+        snapshot, target = (self.get_snapshot_directory(index), self.get_data_directory(index))
         for path in target.iterdir():
             if not (snapshot / path.name).exists():
                 path.unlink()

@@ -14,13 +14,11 @@ from threading import Event
 
 from clients import JavaClient, ServerError
 from faults import EVICTION_TIMEOUT_SECONDS, SLOW_DISK_MEGABYTES_PER_SECOND, Faults
-from history import LIFE_CYCLE, Recorder
+from history import Recorder, Row
 from java_adapter import FAULTY_JAVA, GROUP_IDS, NEW_JAVA, JavaAdapter
-from life_cycle import Change, record_change
 from local_cluster import get_endpoint, get_node_status, wait_until
 
 THREAD_COUNT = 24
-REMOVING_KINDS = ("delete", "delete-current", "reset")
 DETECTION_TOLERANCE_SECONDS = 4
 SLOW_OBSERVATION_SECONDS = 30
 MAINTENANCE_DOWNTIME_SECONDS = 30  # Twice LUMEN_EVICTION_DELAY=15s.
@@ -95,7 +93,7 @@ class OperationFaults(Faults):
         cluster, new_index = self.cluster, next(self.next_indexes)
         self.write_markers(index)
         cluster.start_nodes([new_index])
-        self.wait_for_next_epoch(index)
+        self.wait_for_ring_change(index)
         cluster.signal_nodes([new_index], SIGSTOP)
         print(cluster.run_command("abort-change").strip(), end="; ")
         self.write_markers(index)
@@ -147,7 +145,7 @@ class OperationFaults(Faults):
 
         def write_and_read(keys: list[str]) -> None:
             with suppress(ServerError), closing(JavaClient(adapter.socket_path)) as client:
-                recorder.write_versions(client, [(key, 1, 0) for key in keys])
+                recorder.write_rows(client, [Row(key, "0:1") for key in keys])
                 recorder.read_keys(client, keys)
 
         with closing(adapter), ThreadPoolExecutor(THREAD_COUNT) as executor:
@@ -169,14 +167,17 @@ class OperationFaults(Faults):
             self.cluster.start_nodes(rack)
             wait_until(self.cluster.is_stable, "stable ring")
 
-    def create_life_cycle_key(self, client: JavaClient) -> str:
-        key = f"{LIFE_CYCLE}-driver-{random.getrandbits(48)}"
-        record_change(self.recorder, client, Change(key, 1, "put", 2))
+    def create_retired_key(self, client: JavaClient) -> str:
+        key = f"retired-driver-{random.getrandbits(48)}"
+        if (outcome := self.recorder.write_rows(client, [Row(key, "0:2")])[0]) != "SAVED":
+            raise ServerError(outcome)
         return key
 
     def remove_reading(self, client: JavaClient, key: str) -> None:
-        change = Change(key, 2, random.choice(REMOVING_KINDS), 2)
-        record_change(self.recorder, client, change)
+        """Deletes `key` with or without its version, or resets it."""
+        kind = random.choice(("delete", "delete-current", "reset"))
+        version = f"{int(1000 * time.time())}:none" if kind == "reset" else "0:2:deleted"
+        self.recorder.write_rows(client, [Row(key, version)], kind == "delete-current")
 
     def interrupt_deletes(self, fault: Callable[[int], None], index: int) -> None:
         """Applies `fault` to a paused client whose deletes and resets reach one rack."""
@@ -186,7 +187,7 @@ class OperationFaults(Faults):
             with suppress(OSError, ServerError):
                 with closing(JavaClient(self.adapter.socket_path)) as client:
                     while not is_stopping.is_set():
-                        keys.append(key := self.create_life_cycle_key(client))
+                        keys.append(key := self.create_retired_key(client))
                         self.remove_reading(client, key)
 
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
@@ -209,7 +210,7 @@ class OperationFaults(Faults):
 
     def delete_with_home_down(self, index: int) -> None:
         with closing(JavaClient(self.adapter.socket_path)) as client:
-            keys = [self.create_life_cycle_key(client) for _ in range(40)]
+            keys = [self.create_retired_key(client) for _ in range(40)]
             time.sleep(1)
             self.cluster.signal_nodes([index], SIGKILL)
             for key in keys:
@@ -225,14 +226,10 @@ class OperationFaults(Faults):
     def list_faults(self) -> dict[str, Callable[[int], None]]:
         return super().list_faults() | {
             "new-client": self.start_new_client,
-            "new-client-with-paused-rack": partial(
-                self.pause_racks_in_turn, self.start_new_client
-            ),
+            "new-client-with-paused-rack": partial(self.pause_racks_in_turn, self.start_new_client),
             "pause-racks": partial(self.pause_racks_in_turn, lambda _: time.sleep(7)),
             "kill-racks": self.kill_racks_in_turn,
-            "pause-deleting-client": partial(
-                self.interrupt_deletes, lambda _: time.sleep(6)
-            ),
+            "pause-deleting-client": partial(self.interrupt_deletes, lambda _: time.sleep(6)),
             "kill-deleting-client": partial(self.interrupt_deletes, self.kill_client),
             "delete-with-home-down": self.delete_with_home_down,
             "restart-racks": self.restart_racks,

@@ -59,9 +59,7 @@ def read_resent_count(endpoints: list[Endpoint]) -> int:
     for endpoint in endpoints:
         with closing(HttpClient(endpoint)) as client:
             lines = client.send_request("GET", "/metrics")[2].decode().splitlines()
-        values = (
-            s.split()[-1] for s in lines if s.startswith("lumen_resent_records_total")
-        )
+        values = (s.split()[-1] for s in lines if s.startswith("lumen_resent_records_total"))
         resent_count += round(sum(map(float, values)))
     return resent_count
 
@@ -87,9 +85,7 @@ def run_round(endpoints: list[Endpoint]) -> Counter[str]:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=30)
-    parser.add_argument(
-        "nodes", nargs="+", metavar="HOST:PORT", help="all peer addresses"
-    )
+    parser.add_argument("nodes", nargs="+", metavar="HOST:PORT", help="all peer addresses")
     options = parser.parse_args()
     addresses = [node.split(":") for node in options.nodes]
     endpoints = [Endpoint(host, int(port)) for host, port in addresses]

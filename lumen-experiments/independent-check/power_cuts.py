@@ -1,4 +1,4 @@
-"""Power cuts of three nodes, each with ext4 on a loop device of power-cut-disks.c."""
+"""Power cuts of all nodes, each with ext4 on a loop device of power-cut-disks.c."""
 
 import subprocess
 import time
@@ -18,15 +18,13 @@ class VolatileDisks:
     def __init__(self, cluster: LocalCluster) -> None:
         self.cluster = cluster
         self.directory = cluster.directory / "images"
-        self.volumes = {
-            self.directory / f"disk-{index}": cluster.get_volume(index)
-            for index in cluster.members
-        }
+        self.volumes = {self.directory / f"disk-{index}": cluster.get_volume(index) for index in cluster.members}
 
     @contextmanager
     def serve_disks(self) -> Iterator[None]:
         program = self.cluster.directory / "power-cut-disks"
         source = SOURCE.read_text().replace("1 << 18", str(SECTOR_COUNT))
+        source = source.replace("DISK_COUNT = 3", f"DISK_COUNT = {len(self.volumes)}")
         command = ["cc", "-O2", "-o", program, "-x", "c", "-", "-lfuse3"]
         subprocess.run(command, input=source, text=True, check=True)
         self.directory.mkdir()

@@ -19,9 +19,17 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from clients import Endpoint, HttpClient, RespClient, ServerError, parse_home_sequence
-from history import compute_partition
+from clients import UNREACHABLE, Client, Endpoint, HttpClient, RespClient, ServerError
 from pipeline_races import MAX_SEQUENCE, run_round
+from records import Record, compute_partition
+
+
+def put_readings(client: Client, readings: list[tuple[Any, int, bytes]]) -> list[str]:
+    return client.put_records([Record(*reading) for reading in readings])
+
+
+def get_readings(client: Client, keys: list[Any]) -> list[tuple[int, bytes] | None]:
+    return [record and (record.sequence, record.value) for record in client.get_records(keys)]
 
 
 @unittest.skipUnless("INSTALLATION" in os.environ, "INSTALLATION is not set")
@@ -58,17 +66,13 @@ class InterfaceTest(unittest.TestCase):
     def setUp(self) -> None:
         self.resp = self.enterContext(closing(RespClient(self.endpoint)))
 
-    def send_request(
-        self, *arguments: Any, role: str | None = "write", **headers: str
-    ) -> Any:
+    def send_request(self, *arguments: Any, role: str | None = "write", **headers: str) -> Any:
         with closing(HttpClient(replace(self.endpoint, role=role))) as client:
             return client.send_request(*arguments, **headers)
 
     def put_http(self, key: str, sequence: Any, value: bytes, **options: Any) -> int:
         path, header = f"/v1/meters/{key}", str(sequence)
-        return self.send_request("PUT", path, value, Lumen_Sequence=header, **options)[
-            0
-        ]
+        return self.send_request("PUT", path, value, Lumen_Sequence=header, **options)[0]
 
     def assert_reply(self, expected: Any, *command: Any) -> None:
         self.assertEqual(self.resp.call_command(*command), expected)
@@ -77,9 +81,7 @@ class InterfaceTest(unittest.TestCase):
         self.assertRaisesRegex(ServerError, pattern, self.resp.call_command, *command)
 
     @contextmanager
-    def run_second_cluster(
-        self, name: str, options: str = ""
-    ) -> Iterator[tuple[RespClient, str]]:
+    def run_second_cluster(self, name: str, options: str = "") -> Iterator[tuple[RespClient, str]]:
         """Yields a client of node-0, and the --seed option."""
         port = self.endpoint.port + 10
         try:
@@ -104,7 +106,7 @@ class InterfaceTest(unittest.TestCase):
         self.assert_reply([[b"5", b"x"], None, [b"0", b""]], "METER.MGET", *"acb")
         self.assert_reply([b"x", None, b""], "MGET", *"acb")
         self.assert_reply(2, "EXISTS", *"acb")
-        homes = {"node-0": 5, "node-1": 5, "node-2": 5}
+        homes = {"node-0": "0:5", "node-1": "0:5", "node-2": "0:5"}
         self.assertEqual(self.resp.locate_keys(["a"]), [homes])
         self.assertEqual(self.resp.call_command("HELLO", 3)[b"proto"], 3)
         self.assert_reply(None, "GET", "c")
@@ -123,12 +125,12 @@ class InterfaceTest(unittest.TestCase):
         self.assert_error("^ERR", "METER.MPUT", *("limit", 1, value) * 257)
         self.assert_reply(None, "METER.GET", "limit")
         keys = [f"batch-{index}" for index in range(10000)]
-        outcomes = self.resp.put_records([(key, 1, b"v") for key in keys])
+        outcomes = put_readings(self.resp, [(key, 1, b"v") for key in keys])
         self.assertEqual(outcomes, ["SAVED"] * 10000)
-        self.assertEqual(self.resp.get_versions(keys), [(1, b"v")] * 10000)
-        outcomes = self.resp.put_records([(key, 2, value) for key in keys[:254]])
+        self.assertEqual(get_readings(self.resp, keys), [(1, b"v")] * 10000)
+        outcomes = put_readings(self.resp, [(key, 2, value) for key in keys[:254]])
         self.assertEqual(outcomes, ["SAVED"] * 254)
-        self.assertEqual(self.resp.get_versions(keys[:254]), [(2, value)] * 254)
+        self.assertEqual(get_readings(self.resp, keys[:254]), [(2, value)] * 254)
         self.assert_error("^ERR", "METER.SCAN", 0, "PARTITIONS", 0, 16384)
 
     def test_resp_rejects_other_writes(self) -> None:
@@ -166,7 +168,7 @@ class InterfaceTest(unittest.TestCase):
             expected += ["SAVED"] * len(keys) + [*sequences, "ERR"]
         for index, reply in enumerate(self.resp.call_pipeline(commands)):
             if isinstance(reply, list):
-                homes = sorted(parse_home_sequence(sequence) for _, sequence in reply)
+                homes = sorted(int(sequence or -1) for _, sequence in reply)
                 self.assertEqual(homes[1:], [expected[index]] * 2, f"index={index}")
             else:
                 actual = reply.outcome if isinstance(reply, ServerError) else reply
@@ -196,7 +198,7 @@ class InterfaceTest(unittest.TestCase):
             with closing(RespClient(replace(self.endpoint, role=role))) as client:
                 replies = client.call_pipeline([("GET", "a"), *prefix, *puts])
             self.assertEqual({type(reply) for reply in replies[1:]}, {ServerError})
-        self.assertEqual(self.resp.get_versions(keys), [None] * len(keys))
+        self.assertEqual(get_readings(self.resp, keys), [None] * len(keys))
 
     def test_small_profile_accepts_largest_requests(self) -> None:
         with self.run_second_cluster("small", "--profile small"):
@@ -212,11 +214,11 @@ class InterfaceTest(unittest.TestCase):
                 keys = [f"{prefix}-{index}" for index in range(record_count)]
                 records = [(key, 1, os.urandom(value_size)) for key in keys]
                 with closing(client_type(endpoint, 60)) as client:
-                    outcomes = client.put_records(records)
+                    outcomes = put_readings(client, records)
                     self.assertEqual(outcomes, ["SAVED"] * record_count, prefix)
                     read_count = (1 << 20) // value_size
                     for index in range(0, record_count, read_count):
-                        versions = client.get_versions(keys[index:][:read_count])
+                        versions = get_readings(client, keys[index:][:read_count])
                         expected = [r[1:] for r in records[index:][:read_count]]
                         self.assertEqual(versions, expected, prefix)
 
@@ -230,7 +232,7 @@ class InterfaceTest(unittest.TestCase):
                 size = 60000 + 2000 * (step % 3)
                 for sequence in range(1, 4):
                     records = [(k, sequence, generator.randbytes(size)) for k in keys]
-                    self.assertEqual(set(client.put_records(records)), {"SAVED"})
+                    self.assertEqual(set(put_readings(client, records)), {"SAVED"})
                     stored |= {record[0]: record[1:] for record in records}
                     keys = keys[::4]
             keys = list(stored)
@@ -240,7 +242,7 @@ class InterfaceTest(unittest.TestCase):
                 with closing(RespClient(endpoint)) as reader:
                     for index in range(0, len(keys), 100):
                         expected = [stored[key] for key in keys[index:][:100]]
-                        versions = reader.get_versions(keys[index:][:100])
+                        versions = get_readings(reader, keys[index:][:100])
                         self.assertTrue(versions == expected, f"index={index}")
 
     def test_invalid_setting_exits_with_2(self) -> None:
@@ -253,12 +255,10 @@ class InterfaceTest(unittest.TestCase):
 
     def test_redis_scan_returns_each_key_once(self) -> None:
         expected = [f"scan-{index:04}" for index in range(3000)]
-        self.resp.put_records([(key, 1, b"") for key in expected])
+        put_readings(self.resp, [(key, 1, b"") for key in expected])
         cursor, keys = None, []
         while cursor != b"0":
-            cursor, page = self.resp.call_command(
-                "SCAN", cursor or 0, "MATCH", "scan-*"
-            )
+            cursor, page = self.resp.call_command("SCAN", cursor or 0, "MATCH", "scan-*")
             keys += [key.decode() for key in page]
         self.assertEqual(sorted(keys), expected)
 
@@ -267,9 +267,7 @@ class InterfaceTest(unittest.TestCase):
         self.assertEqual(self.put_http("%FF%00+", 7, b"\0\xff"), 200)
         self.assert_reply([b"7", b"\0\xff"], "METER.GET", b"\xff\0+")
         status, headers, body = self.send_request("GET", "/v1/meters/%FF%00+")
-        self.assertEqual(
-            (status, headers["Lumen-Sequence"], body), (200, "7", b"\0\xff")
-        )
+        self.assertEqual((status, headers["Lumen-Sequence"], body), (200, "7", b"\0\xff"))
         time.sleep(1)
         self.assertEqual(self.put_http("%FF%00+", 7, b"other"), 409)
         for sequence in (-1, MAX_SEQUENCE + 1, "x"):
@@ -280,10 +278,7 @@ class InterfaceTest(unittest.TestCase):
         record = {"key": "http", "sequence": 1, "value": ""}
         for records in ([record, record | {"sequence": -1}], [record] * 10001):
             status, _, _ = self.send_request(
-                "POST",
-                "/v1/meters:batchPut",
-                json.dumps({"records": records}),
-                Content_Type="application/json",
+                "POST", "/v1/meters:batchPut", json.dumps({"records": records}), Content_Type="application/json"
             )
             self.assertIn(status, (400, 413))
         self.assert_reply(None, "METER.GET", "http")
@@ -293,9 +288,7 @@ class InterfaceTest(unittest.TestCase):
         for status in (http_status, json.loads(self.run_lumen("status --json"))):
             self.assertLessEqual({"cluster_id", "epoch", "nodes"}, status.keys())
             for node in status["nodes"]:
-                self.assertLessEqual(
-                    {"name", "rack", "state", "phi", "voting"}, set(node)
-                )
+                self.assertLessEqual({"name", "rack", "state", "phi", "voting"}, set(node))
         metrics = self.send_request("GET", "/metrics")[2].decode()
         for name in (
             "repair_bytes_total",
@@ -307,24 +300,14 @@ class InterfaceTest(unittest.TestCase):
             self.assertIn(f"\nlumen_{name} ", metrics)
         for index, node in enumerate(self.read_nodes()):
             ports = [node[f"{name}_port"] for name in ("peer", "resp", "http")]
-            self.assertEqual(
-                ports, [self.endpoint.port + 3 * index + i for i in range(3)]
-            )
-            self.assertEqual(
-                (node["name"], node["rack"]), (f"node-{index}", f"rack-{index}")
-            )
+            self.assertEqual(ports, [self.endpoint.port + 3 * index + i for i in range(3)])
+            self.assertEqual((node["name"], node["rack"]), (f"node-{index}", f"rack-{index}"))
             self.assertTrue(Path(node["data_directory"], "identity").exists())
 
     def test_roles(self) -> None:
         for path in ("/", "/health/ready", "/v1/openapi.yaml"):
             self.assertEqual(self.send_request("GET", path, role=None)[0], 200)
-        for path in (
-            "/v1/status",
-            "/metrics",
-            "/v1/ring",
-            "/v1/meters",
-            "/v1/meters/a",
-        ):
+        for path in ("/v1/status", "/metrics", "/v1/ring", "/v1/meters", "/v1/meters/a"):
             self.assertEqual(self.send_request("GET", path, role=None)[0], 401)
         self.assertEqual(self.put_http("role", 1, b"", role=None), 401)
         self.assertEqual(self.put_http("role", 1, b"", role="read"), 403)
@@ -360,7 +343,7 @@ class InterfaceTest(unittest.TestCase):
             self.assertEqual(self.put_http("refused", 2, b"x"), 503)
             self.run_lumen("put refused 3 x", 1)
             self.run_lumen("verify", 1)
-            homes = {"node-0": -1, "node-1": None, "node-2": None}
+            homes = {"node-0": "0:none", "node-1": UNREACHABLE, "node-2": UNREACHABLE}
             self.assertEqual(self.resp.locate_keys(["refused"]), [homes])
         finally:
             self.run_lumen("cluster start --directory data")
@@ -369,9 +352,7 @@ class InterfaceTest(unittest.TestCase):
     def test_commands(self) -> None:
         self.assertEqual(self.run_lumen("put cli 42 7.5"), "SAVED\n")
         self.assertEqual(self.run_lumen("put cli 41 7.5"), "SUPERSEDED\n")
-        self.assertEqual(
-            self.run_lumen("get cli no"), "cli\t42\t7.5\nno\t(not found)\n"
-        )
+        self.assertEqual(self.run_lumen("get cli no"), "cli\t42\t7.5\nno\t(not found)\n")
         self.assertIsInstance(json.loads(self.run_lumen("locate cli --json")), dict)
         self.assertTrue(json.loads(self.run_lumen("verify --json"))["equal"])
         self.assertIn("nobody", self.run_lumen("remove nobody", 1))
@@ -390,22 +371,14 @@ class InterfaceTest(unittest.TestCase):
         self.assertEqual(report["wrong_answer_count"], 0)
 
     def test_backup_restores_binary_records(self) -> None:
-        texts = [
-            b"007",
-            b"=1+1",
-            b"'a",
-            b' a,"b";\r\n',
-            b"\xff\0",
-            b"key",
-            "é".encode(),
-        ]
+        texts = [b"007", b"=1+1", b"'a", b' a,"b";\r\n', b"\xff\0", b"key", "é".encode()]
         records = [(text, MAX_SEQUENCE, text) for text in texts] + [(b" ", 0, b"")]
-        self.assertEqual(set(self.resp.put_records(records)), {"SAVED"})
+        self.assertEqual(set(put_readings(self.resp, records)), {"SAVED"})
         for extension in ("csv", "jsonl"):
             self.run_lumen(f"export backup.{extension}")
             with self.run_second_cluster(extension) as (client, seed_option):
                 self.run_lumen(f"import backup.{extension} {seed_option}")
-                versions = client.get_versions([key for key, _, _ in records])
+                versions = get_readings(client, [key for key, _, _ in records])
             self.assertEqual(versions, [record[1:] for record in records])
 
     def test_import_joins_columns_and_parses_times(self) -> None:
@@ -425,27 +398,27 @@ class InterfaceTest(unittest.TestCase):
             for batch_index in range(150):
                 records = [(f"{batch_index}-{i}", 1, value) for i in range(10)]
                 keys = [key for key, _, _ in records]
-                outcomes.update(zip(keys, client.put_records(records), strict=True))
+                outcomes.update(zip(keys, put_readings(client, records), strict=True))
             self.assertLessEqual({"SAVED", "OVERLOADED"}, set(outcomes.values()))
             for key, outcome in outcomes.items():
                 (homes,) = client.locate_keys([key])
                 if outcome == "OVERLOADED":
-                    self.assertEqual(set(homes.values()), {-1})
+                    self.assertEqual(set(homes.values()), {"0:none"})
                 elif outcome == "SAVED":
-                    self.assertGreaterEqual(list(homes.values()).count(1), 2)
-                    self.assertEqual(client.get_versions([key]), [(1, value)])
+                    self.assertGreaterEqual(list(homes.values()).count("0:1"), 2)
+                    self.assertEqual(get_readings(client, [key]), [(1, value)])
 
     def test_two_lost_disks_require_recover(self) -> None:
         with self.run_second_cluster("lost") as (client, seed_option):
-            client.put_records([("key", 1, b"x")])
+            put_readings(client, [("key", 1, b"x")])
             time.sleep(1)
             self.run_lumen("cluster stop --directory lost --only node-1 --only node-2")
             for name in ("node-1", "node-2"):
                 shutil.rmtree(self.directory / "lost" / name)
             self.run_lumen("cluster start --directory lost --no-wait")
             time.sleep(8)
-            self.assertRaises(ServerError, client.get_versions, ["key"])
-            self.assertEqual(client.put_records([("key", 2, b"")]), ["UNAVAILABLE"])
+            self.assertRaises(ServerError, client.get_records, ["key"])
+            self.assertEqual(put_readings(client, [("key", 2, b"")]), ["UNAVAILABLE"])
             self.run_lumen(f"recover --accept-data-loss {seed_option}")
             self.run_lumen("cluster start --directory lost")
-            self.assertEqual(client.get_versions(["key"]), [(1, b"x")])
+            self.assertEqual(get_readings(client, ["key"]), [(1, b"x")])

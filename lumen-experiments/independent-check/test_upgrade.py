@@ -15,8 +15,8 @@ from contextlib import closing
 from pathlib import Path
 
 from clients import Endpoint, RespClient
-from history import LAST_PARTITION
 from local_cluster import wait_until
+from records import KeyFilter, Record
 
 CLUSTER_SIZE = 6
 KEY_COUNT = 60000
@@ -30,7 +30,7 @@ class UpgradeTest(unittest.TestCase):
         self.installation = os.environ["OLD_INSTALLATION"]
         port = int(os.environ.get("FIRST_PORT", "7400"))
         self.endpoint = Endpoint("127.0.0.1", port, self.directory / "credentials")
-        self.expected: dict[str, tuple[int, bytes]] = {}
+        self.expected: dict[str, tuple[int, bytes | None]] = {}
         self.run_lumen("credentials create")
         self.start_cluster("data", CLUSTER_SIZE)
         self.write_records()
@@ -61,13 +61,12 @@ class UpgradeTest(unittest.TestCase):
                 keys = [f"key-{index}" for index in range(KEY_COUNT // (sequence + 1))]
                 sizes = generator.choices((0, 200, 65536), (1, 19, 1), k=len(keys))
                 records = [
-                    (key, sequence, generator.randbytes(size))
-                    for key, size in zip(keys, sizes, strict=True)
+                    Record(key, sequence, generator.randbytes(size)) for key, size in zip(keys, sizes, strict=True)
                 ]
                 for index in range(0, len(records), BATCH_RECORD_COUNT):
                     batch = records[index : index + BATCH_RECORD_COUNT]
                     self.assertEqual(set(client.put_records(batch)), {"SAVED"})
-                self.expected |= {record[0]: record[1:] for record in records}
+                self.expected |= {record.key: record[1:3] for record in records}
 
     def read_disk_ids(self) -> dict[str, str]:
         nodes = json.loads(self.run_lumen("status --json"))["nodes"]
@@ -77,8 +76,8 @@ class UpgradeTest(unittest.TestCase):
         cursor, actual = None, {}
         with closing(RespClient(self.endpoint, 60)) as client:
             while cursor != "0":
-                cursor, records = client.scan_page(cursor or "0", LAST_PARTITION)
-                actual |= {record[0]: record[1:] for record in records}
+                cursor, records = client.scan_page(cursor or "0", KeyFilter())
+                actual |= {record.key: record[1:3] for record in records}
         self.assertTrue(actual == self.expected, f"record_count={len(actual)}")
 
     def assert_upgrade(self, number: signal.Signals) -> None:
@@ -94,15 +93,12 @@ class UpgradeTest(unittest.TestCase):
         self.assertEqual(self.read_disk_ids(), disk_ids)
         self.assert_records()
         self.run_lumen("verify")
-        wait_until(
-            lambda: json.loads(self.run_lumen("status --json"))["feature_level"] == 3,
-            "feature level 3",
-        )
+        wait_until(lambda: json.loads(self.run_lumen("status --json"))["feature_level"] == 4, "feature level 4")
         self.assertEqual(int(self.run_lumen("silent --for 1s --count")), KEY_COUNT)
         self.run_lumen("delete key-1")
-        self.run_lumen("reset key-2")
+        self.run_lumen("reset key-2 1000")
         self.assertEqual(self.run_lumen("put key-1 0 x"), "SUPERSEDED\n")
-        self.assertEqual(self.run_lumen("put key-2 0 x"), "SAVED\n")
+        self.assertEqual(self.run_lumen("put key-2 1000:0 x"), "SAVED\n")
         self.run_lumen("cluster stop --directory data")
 
     def test_opens_after_kill_and_restarts_again(self) -> None:

@@ -14,7 +14,6 @@ import shutil
 import sys
 import time
 import traceback
-from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -24,29 +23,23 @@ from pathlib import Path
 from typing import TypeVar
 
 from checker import check_directory
-from clients import Client, Endpoint, HttpClient, JavaClient, RespClient, ServerError
-from history import (
-    BULK,
-    FIXED_SIZE,
-    LAST_PARTITION,
-    ORDERED,
-    PipelineCommand,
-    Recorder,
-    VersionId,
-    read_history,
-)
+from clients import UNREACHABLE, Client, Endpoint, HttpClient, JavaClient, RespClient, ServerError
+from history import BULK, FIXED_SIZE, Recorder, Row, read_history
 from java_adapter import FAULTY_JAVA, GROUP_IDS, JavaAdapter
-from life_cycle import LifeCycleWriter
+from meters import Meters
+from records import KeyFilter, Version
 
 PROTOCOLS = ("resp", "http", "java", FAULTY_JAVA)
 PIPELINE = "pipeline"  # RESP too, with deep pipelines of single-key commands.
-WRITER_COUNT = 6
-READER_COUNT = 6
-LIFE_CYCLE_WRITER_COUNT = 2
+WRITER_COUNT = 4
+READER_COUNT = 4
 MAX_THREAD_COUNT = 32
 ACTIVE_KEYS_PER_WRITER = 100
 SILENT_KEY_WINDOW = 8
-LAST_SCANNED_PARTITION = 1023
+SCANNED_KEYS = KeyFilter("", 7680, 8703)  # Spans two replica sets of 6 nodes.
+ACTIVE_KEYS = KeyFilter("active-")
+SILENT_SECONDS = 10
+FEED_INTERVAL_SECONDS = 0.7
 REQUEST_INTERVAL_SECONDS = 0.04
 PIPELINE_INTERVAL_SECONDS = 1
 COLD_KEYS_PER_WRITER = 500
@@ -72,34 +65,19 @@ class Target:
         return (HttpClient if protocol == "http" else RespClient)(endpoint, timeout)
 
 
-def choose_active_key(
-    generator: random.Random, protocol: str, writer_index: int
-) -> str:
+def choose_active_key(generator: random.Random, protocol: str, writer_index: int) -> str:
     """Returns a key with a log-uniform index, so that a few keys are hot."""
     index = int(ACTIVE_KEYS_PER_WRITER ** generator.random())
     return f"active-{protocol}-{writer_index}-{index}"
 
 
-def choose_version(
-    generator: random.Random, sequences: Counter[str], key: str
-) -> VersionId:
-    """Returns a new, stale, duplicate or conflicting version; updates `sequences`."""
-    selector = generator.random()
-    if selector < 0.85 or key not in sequences:
-        sequences[key] += 2
-        return key, sequences[key], 0
-    if selector < 0.93:
-        return key, max(0, sequences[key] - generator.randint(1, 4)), 0
-    return key, sequences[key], int(selector > 0.98)
-
-
-def generate_pipelines(writer_index: int) -> Iterator[list[PipelineCommand]]:
+def generate_pipelines(writer_index: int) -> Iterator[list[Row | str]]:
     """Yields up to 1,500 commands with repeated keys, of which up to 20% are reads."""
-    generator = random.Random(f"{PIPELINE} {writer_index}")
-    sequences: Counter[str] = Counter()
+    meters = Meters(f"{PIPELINE} {writer_index}")
+    generator = meters.generator
     for pipeline_index in itertools.count():
         read_fraction = generator.choice((0, 0.03, 0.2))
-        commands: list[PipelineCommand] = []
+        commands: list[Row | str] = [*meters.create_batch([])]
         for _ in range(generator.choice((20, 200, 1500))):
             selector = generator.random()
             if selector < 0.3:
@@ -107,59 +85,49 @@ def generate_pipelines(writer_index: int) -> Iterator[list[PipelineCommand]]:
             elif selector < 0.99:
                 key = f"cold-{writer_index}-{generator.randrange(COLD_KEYS_PER_WRITER)}"
             else:
-                suffix = f"{writer_index}-{pipeline_index}-{len(commands)}"
-                key = f"silent-{PIPELINE}-{suffix}"
-            if selector < 0.99 and generator.random() < read_fraction:
-                commands.append(key)
-            else:
-                commands.append(choose_version(generator, sequences, key))
+                key = f"silent-{PIPELINE}-{writer_index}-{pipeline_index}-{len(commands)}"
+            is_read = selector < 0.99 and generator.random() < read_fraction
+            commands.append(key if is_read else meters.choose_row(key))
         yield commands
 
 
-def generate_batches(protocol: str, writer_index: int) -> Iterator[list[VersionId]]:
-    """Yields batches with one version per key."""
-    generator = random.Random(f"{protocol} {writer_index}")
-    sequences: Counter[str] = Counter()
+def generate_batches(protocol: str, writer_index: int) -> Iterator[list[Row]]:
+    """Yields single writes, and batches in which the hot keys repeat."""
+    meters = Meters(f"{protocol} {writer_index}")
+    generator = meters.generator
     for batch_index in itertools.count():
         keys = [choose_active_key(generator, protocol, writer_index) for _ in range(12)]
         for offset in generator.sample(range(SILENT_KEY_WINDOW), 3):
             keys.append(f"silent-{protocol}-{writer_index}-{batch_index // 2 + offset}")
-        keys = sorted(set(keys))
-        keys = generator.sample(keys, generator.choice((1, len(keys), len(keys))))
-        yield [choose_version(generator, sequences, key) for key in keys]
+        yield meters.create_batch(generator.sample(keys, generator.choice((1, 14, 15))))
 
 
 def choose_bulk_key(generator: random.Random, protocol: str) -> str:
     """Returns one of 20 hot keys with probability 0.3. Keys have 12 to 80 bytes."""
-    index = generator.randrange(
-        20 if generator.random() < 0.3 else BULK_KEYS_PER_WRITER
-    )
+    index = generator.randrange(20 if generator.random() < 0.3 else BULK_KEYS_PER_WRITER)
     return f"{BULK}-{protocol}-{index}-".ljust(index % 81, "k")
 
 
-def generate_bulk_batches(protocol: str) -> Iterator[list[VersionId]]:
+def generate_bulk_batches(protocol: str) -> Iterator[list[Row]]:
     """Yields batches of up to 800 records and about 2 MiB, with repeated keys."""
-    generator = random.Random(f"{BULK} {protocol}")
-    sequences: Counter[str] = Counter()
+    meters = Meters(f"{BULK} {protocol}")
     while True:
-        record_count = generator.choice((20, 200, 800))
-        keys = [choose_bulk_key(generator, protocol) for _ in range(record_count)]
-        yield [choose_version(generator, sequences, key) for key in keys]
+        record_count = meters.generator.choice((20, 200, 800))
+        yield meters.create_batch([choose_bulk_key(meters.generator, protocol) for _ in range(record_count)])
 
 
-def generate_ordered_batches(protocol: str) -> Iterator[list[VersionId]]:
+def generate_ordered_batches(protocol: str) -> Iterator[list[Row]]:
     """Yields increasing sequences of one key. The larger batches span several frames."""
-    generator = random.Random(f"{ORDERED} {protocol}")
+    generator = random.Random(f"ordered {protocol}")
     sequences = itertools.count(1)
     while True:
-        key = f"{ORDERED}-{protocol}-{generator.randrange(20)}"
-        record_count = generator.choice((20, 21, 21, 400, 401))
-        yield [(key, next(sequences), 0) for _ in range(record_count)]
+        key = f"ordered-{protocol}-{generator.randrange(20)}"
+        yield [Row(key, f"0:{next(sequences)}") for _ in range(generator.choice((20, 21, 21, 400, 401)))]
 
 
-def generate_fixed_size_batches(protocol: str) -> Iterator[list[VersionId]]:
+def generate_fixed_size_batches(protocol: str) -> Iterator[list[Row]]:
     for sequence in itertools.count(1):
-        yield [(f"{FIXED_SIZE}-{protocol}-{index}", sequence, 0) for index in range(50)]
+        yield [Row(f"{FIXED_SIZE}-{protocol}-{index}", f"0:{sequence}") for index in range(50)]
 
 
 class ProtocolLoad:
@@ -170,10 +138,10 @@ class ProtocolLoad:
         self.protocol = protocol
         self.recorder = Recorder(target.output_directory, protocol)
         self.in_flight: list[Endpoint] = []
+        self.cursors = {SCANNED_KEYS: "0", ACTIVE_KEYS: "0"}
+        self.retired_indexes = itertools.count()
 
-    def repeat_operation(
-        self, operation: Operation, interval: float, role: str = "write"
-    ) -> None:
+    def repeat_operation(self, operation: Operation, interval: float) -> None:
         """Prefers nodes with few requests in flight, so a pause blocks few threads."""
         clients: dict[Endpoint, Client] = {}
         endpoints = self.target.endpoints[: 1 if self.protocol in GROUP_IDS else None]
@@ -184,9 +152,7 @@ class ProtocolLoad:
             try:
                 if endpoint not in clients:
                     timeout = random.choice((1, 8))
-                    clients[endpoint] = self.target.open_client(
-                        self.protocol, replace(endpoint, role=role), timeout
-                    )
+                    clients[endpoint] = self.target.open_client(self.protocol, endpoint, timeout)
                 operation(clients[endpoint])
             except ServerError:
                 pass  # The recorder has the outcome, and the connection stays usable.
@@ -202,23 +168,16 @@ class ProtocolLoad:
 
     def run_writer(self, writer_index: int) -> None:
         batches = generate_batches(self.protocol, writer_index)
-        self.repeat_operation(
-            lambda client: self.recorder.write_versions(client, next(batches)),
-            REQUEST_INTERVAL_SECONDS,
-        )
+        self.repeat_operation(lambda client: self.recorder.write_rows(client, next(batches)), REQUEST_INTERVAL_SECONDS)
 
     def run_pipeline_writer(self, writer_index: int) -> None:
         pipelines = generate_pipelines(writer_index)
         self.repeat_operation(
-            lambda client: self.recorder.run_pipeline(client, next(pipelines)),
-            PIPELINE_INTERVAL_SECONDS,
+            lambda client: self.recorder.run_pipeline(client, next(pipelines)), PIPELINE_INTERVAL_SECONDS
         )
 
-    def run_large_batch_writer(self, batches: Iterator[list[VersionId]]) -> None:
-        self.repeat_operation(
-            lambda client: self.recorder.write_versions(client, next(batches)),
-            BULK_INTERVAL_SECONDS,
-        )
+    def run_large_batch_writer(self, batches: Iterator[list[Row]]) -> None:
+        self.repeat_operation(lambda client: self.recorder.write_rows(client, next(batches)), BULK_INTERVAL_SECONDS)
 
     def read_bulk_keys(self, client: Client) -> None:
         generator = random.Random()
@@ -229,18 +188,33 @@ class ProtocolLoad:
     def read_active_keys(self, client: Client) -> None:
         generator = random.Random()
         keys = [
-            choose_active_key(
-                generator,
-                generator.choice((*PROTOCOLS, PIPELINE)),
-                generator.randrange(WRITER_COUNT),
-            )
+            choose_active_key(generator, generator.choice((*PROTOCOLS, PIPELINE)), generator.randrange(WRITER_COUNT))
             for _ in range(generator.choice((1, 4, 24)))
         ]
-        self.recorder.read_keys(client, keys)
+        if generator.random() < 0.15:
+            self.recorder.read_version(client, keys[0])
+        else:
+            self.recorder.read_keys(client, keys)
 
     def scan_range(self, client: Client) -> None:
-        self.recorder.scan_partitions(client, LAST_SCANNED_PARTITION)
-        self.recorder.list_silent(client, LAST_SCANNED_PARTITION)
+        self.recorder.scan_keys(client, SCANNED_KEYS)
+        self.recorder.list_silent(client, SILENT_SECONDS, SCANNED_KEYS)
+        self.recorder.count_silent(client, SILENT_SECONDS, f"active-{random.choice(PROTOCOLS)}-")
+
+    def follow_feed(self, keys: KeyFilter, client: Client) -> None:
+        """Polls up to 10 pages, so that a long round moves between nodes."""
+        for _ in range(10):
+            self.cursors[keys], has_ended = self.recorder.poll_changes(client, self.cursors[keys], keys)
+            if has_ended:
+                return
+
+    def retire_meter(self, client: JavaClient) -> None:
+        """Deletes without a version, which is known only once the key's single write is saved."""
+        key = f"retired-{self.protocol}-{next(self.retired_indexes)}"
+        version = Version(random.choice((0, int(1000 * time.time()))), 7)
+        if self.recorder.write_rows(client, [Row(key, str(version))]) == ["SAVED"]:
+            self.recorder.write_rows(client, [Row(key, str(version._replace(is_deleted=True)))], deletes_current=True)
+            self.recorder.read_keys(client, [key])
 
 
 def run_protocol(target: Target, protocol: str) -> None:
@@ -252,26 +226,17 @@ def run_protocol(target: Target, protocol: str) -> None:
         for writer_index in range(WRITER_COUNT):
             executor.submit(load.run_writer, writer_index)
         for _ in range(READER_COUNT):
-            executor.submit(
-                load.repeat_operation, load.read_active_keys, REQUEST_INTERVAL_SECONDS
-            )
+            executor.submit(load.repeat_operation, load.read_active_keys, REQUEST_INTERVAL_SECONDS)
         executor.submit(load.repeat_operation, load.scan_range, 2)
         executor.submit(load.run_large_batch_writer, generate_ordered_batches(protocol))
-        executor.submit(
-            load.run_large_batch_writer, generate_fixed_size_batches(protocol)
-        )
-        for writer_index in range(LIFE_CYCLE_WRITER_COUNT):
-            writer = LifeCycleWriter(load.recorder, writer_index, protocol != "java")
-            repeat = partial(executor.submit, load.repeat_operation)
-            repeat(writer.send_change, REQUEST_INTERVAL_SECONDS, "admin")
-            repeat(writer.read_keys, REQUEST_INTERVAL_SECONDS)
+        executor.submit(load.run_large_batch_writer, generate_fixed_size_batches(protocol))
+        for keys in load.cursors:
+            executor.submit(load.repeat_operation, partial(load.follow_feed, keys), FEED_INTERVAL_SECONDS)
+        if protocol in GROUP_IDS:
+            executor.submit(load.repeat_operation, load.retire_meter, 5 * REQUEST_INTERVAL_SECONDS)
         if target.has_bulk_load:
-            executor.submit(
-                load.run_large_batch_writer, generate_bulk_batches(protocol)
-            )
-            executor.submit(
-                load.repeat_operation, load.read_bulk_keys, BULK_INTERVAL_SECONDS
-            )
+            executor.submit(load.run_large_batch_writer, generate_bulk_batches(protocol))
+            executor.submit(load.repeat_operation, load.read_bulk_keys, BULK_INTERVAL_SECONDS)
 
 
 @contextmanager
@@ -289,18 +254,14 @@ def run_java_adapters(target: Target) -> Iterator[JavaAdapter]:
         token_path = Path(shutil.copy(credentials / "write.token", writer_credentials))
         token_path.write_text(token_path.read_text().split()[-1])
         writer_seeds = [replace(s, credentials=writer_credentials) for s in seeds]
-    with (
-        closing(create_adapter(writer_seeds, "java")),
-        closing(create_adapter(seeds, FAULTY_JAVA)) as faulty_adapter,
-    ):
+    with closing(create_adapter(writer_seeds, "java")), closing(create_adapter(seeds, FAULTY_JAVA)) as faulty_adapter:
         yield faulty_adapter
 
 
 @contextmanager
 def run_load(target: Target) -> Iterator[None]:
     processes = [
-        multiprocessing.Process(target=run_protocol, args=(target, protocol))
-        for protocol in (*PROTOCOLS, PIPELINE)
+        multiprocessing.Process(target=run_protocol, args=(target, protocol)) for protocol in (*PROTOCOLS, PIPELINE)
     ]
     for process in processes:
         process.start()
@@ -312,9 +273,7 @@ def run_load(target: Target) -> Iterator[None]:
             process.join()
 
 
-def map_key_chunks(
-    endpoint: Endpoint, keys: list[str], function: Callable[[RespClient, list[str]], T]
-) -> list[T]:
+def map_key_chunks(endpoint: Endpoint, keys: list[str], function: Callable[[RespClient, list[str]], T]) -> list[T]:
     """Applies `function` to chunks of `keys` in parallel, one connection for each."""
 
     def process_chunk(first_index: int) -> T:
@@ -329,7 +288,7 @@ def find_unequal_keys(client: RespClient, keys: list[str]) -> list[str]:
     return [
         key
         for key, homes in zip(keys, client.locate_keys(keys), strict=True)
-        if len(homes) != 3 or len(set(homes.values())) != 1 or None in homes.values()
+        if len(homes) != 3 or len(set(homes.values())) != 1 or UNREACHABLE in homes.values()
     ]
 
 
@@ -338,8 +297,7 @@ def audit_cluster(target: Target, endpoint: Endpoint) -> None:
     start = time.monotonic()
     entries = read_history(target.output_directory)
     writes = [entry for entry in entries if entry["type"] == "write"]
-    keys = sorted({key for entry in writes for key, _, _ in entry["versions"]})
-    keys += sorted({entry["key"] for entry in entries if entry["type"] == "change"})
+    keys = sorted({row[0] for entry in writes for row in entry["rows"]})
     recorder = Recorder(target.output_directory, "audit")
     unequal_keys = keys
     while unequal_keys and time.monotonic() - start < CONVERGENCE_TIMEOUT_SECONDS:
@@ -350,10 +308,10 @@ def audit_cluster(target: Target, endpoint: Endpoint) -> None:
         time.sleep(3 if unequal_keys else 0)
     map_key_chunks(endpoint, keys, partial(recorder.locate_keys, is_final=True))
     map_key_chunks(endpoint, keys, recorder.read_keys)
-    for protocol in PROTOCOLS:
+    for protocol in PROTOCOLS[:3]:
         with closing(target.open_client(protocol, endpoint, 60)) as client:
-            recorder.scan_partitions(client, LAST_PARTITION)
-            recorder.list_silent(client, LAST_PARTITION)
+            recorder.scan_keys(client, KeyFilter())
+            recorder.list_silent(client, SILENT_SECONDS, KeyFilter("silent-"))
 
 
 def main() -> int:
@@ -367,9 +325,7 @@ def main() -> int:
     addresses = [node.split(":") for node in options.nodes]
     endpoints = [Endpoint(h, int(port), options.credentials) for h, port in addresses]
     options.output_directory.mkdir(parents=True)
-    target = Target(
-        options.installation, options.output_directory, endpoints, options.bulk
-    )
+    target = Target(options.installation, options.output_directory, endpoints, options.bulk)
     with run_java_adapters(target):
         with run_load(target):
             while not (target.output_directory / "stop").exists():
