@@ -18,7 +18,7 @@ timed from the node's listening again, without the start of its JVM.
 | Broken and one-way links; 10% loss | 0 verdicts, 0 ring changes | 0 verdicts |
 
 There were no wrong answers. The oversubscribed machine had client errors even with no fault; on an idle
-8-core one at 18,000 writes/s, the same scenarios had none. [Testing](../../docs/internals/testing.md) has the latency
+8-core one at 18,000 writes/s, the same scenarios had none. [The fault tests](fault-tests.md) have the latency
 for a stalled node's keys.
 
 ```sh

@@ -34,7 +34,7 @@ Each case starts new clients in a new JVM, so its first second includes their ha
 | Scenario, with fast disks | Result |
 |---|---|
 | `faults/flow-control.sh`: the same bursts with all nodes on one core, whose peak is about 480,000 writes/s | No failure from 2 or 8 clients. **From 200 clients, 2% of the requests fail.** |
-| `overload/run.sh cpu-quota 15`: 250,000 writes/s and 3,000 reads/s on nodes with 15% of a CPU | One client gets 216,000 writes/s. **200 clients get 138,000**, and 0.4% of the requests are `TIMEOUT`. See the [limits](../../docs/internals/flow-control.md#limits). |
+| `overload/run.sh cpu-quota 15`: 250,000 writes/s and 3,000 reads/s on nodes with 15% of a CPU | One client gets 216,000 writes/s. **200 clients get 138,000**, and 0.4% of the requests are `TIMEOUT`. |
 | A 2 s pause of all nodes on two cores, at 300,000 writes/s from 200 clients ([method](../decisions/flow-control.md#real-processes-at-ff02a53-and-f45c653)), three times | No failure, and at most 3% more attempts in the 6 s from its start. The backlog drains in 2 to 3 s. Write p99 is normal in the next second, **read p99 after 3 s more**. |
 | `connections/cold_start.py`: 400,000 writes/s from a new client to new nodes, twice | No failure. Write p99 is 196 and 287 ms in the first second, and at most 20 ms from the third on. |
 | `faults/memory_limit.py`: uploads, pauses and slow readers in cgroups (v1) of 512 MiB and 1 GiB | No node is killed. The peaks are 443 and 756 MiB, with socket buffers. |
