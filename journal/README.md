@@ -349,7 +349,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A sender stayed with a slow coordinator, and refused writes that had two healthy homes](bugs/overload/slow-coordinator-keeps-traffic.md): fixed
 - [A slow rack uplink failed requests whose keys have two healthy homes](bugs/overload/slow-rack-uplink-fails-requests.md): fixed
 - [One slow replica set blocked a client's writes to the others](bugs/overload/slow-set-blocks-producer.md): open
-- [Bursts of errors that were never traced](bugs/overload/untraced-error-bursts.md): open
+- [Bursts of errors that were never traced](bugs/overload/untraced-error-bursts.md): current
 
 ## bugs/recovery
 

@@ -96,8 +96,8 @@ a second over the whole cluster.
 ## Still open
 
 - Two nodes that are each asked to `recover` without a Paxos majority, and that do not hear each
-  other, force the same epoch number. If their views differ, that epoch has two rings. This is from
-  reading; no test does it.
+  other, force the same epoch number. If their views differ, that epoch has two rings. This was from
+  reading. Since [ring-ancestry](ring-ancestry.md), a forced epoch's number is random, and a node adopts only descendants of its ring.
 - A rollback is tested only with a healthy network, and so never with a late witness.
 - A blocked ring change allocates its ring anew at each retry: 7 to 10% of the seeds' CPU.
 

@@ -11,3 +11,4 @@ Status: open in the libraries; the manual gives the retry.
 The line that redis-py 4.3.4 needs stays for the same reason: its deep copy fails inside the library, whatever a server replies.
 
 **Test.** `RollingRestartIT` now also runs a Jedis pipeline and node-redis with those retries. Its other callers still have none. It passed 2 of 2 runs.
+`StockClientBugsIT.jedisPipelineThrowsAfterANodeStops` and `nodeRedisRejectsACommandAfterANodeStops` are expected to fail without them.

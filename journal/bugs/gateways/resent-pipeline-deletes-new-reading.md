@@ -16,4 +16,4 @@ has a sequence.
 **Test.** `CommandsTest.rejectsDeleteAndResetThatDoNotNameWhatTheyReplace`, `LifeCycleIT`. The tester's script, its control and its
 variant with sequences each passed 3 of 3 runs. The first now only shows that the short form deletes nothing.
 
-**Remains.** A delete that is resent after a reset of its key counts in the new generation, as a write does.
+**Remained until [versions](../../decisions/versions.md).** A delete that was resent after a reset of its key counted in the new generation, as a write did.

@@ -1,6 +1,6 @@
 # Bursts of errors that were never traced
 
-Status: open in part: the runs were explained, and not repeated.
+Status: current, as a record of these runs. They showed no bug of their own; the burst on 15 machines was not tried.
 
 **No bug of its own was found.** A reviewer of the records (a model) listed four such bursts. Three can be tried on one machine. These runs shared 32 cores with other work,
 at load averages of 160 to 450, and had no wrong answer.

@@ -71,7 +71,7 @@ class RecoveredPartitionsTest {
         RecoveredPartitions.findSuperseded(initial, RingChanges.finish(recovery), null);
 
     assertThat(superseded).isEqualTo(selectPartitions(it -> recovery.getReplicaSet(it).isMoving()));
-    // Known issue: this includes partitions that have lost only one home.
+    // The result is conservative: it includes partitions that have lost only one home.
     assertThat(superseded.cardinality())
         .isBetween(findLostQuorums(recovery).cardinality() + 1, Partitions.COUNT - 1);
   }
