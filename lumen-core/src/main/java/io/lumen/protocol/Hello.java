@@ -18,6 +18,8 @@ import java.nio.ByteBuffer;
  * @param witnessed in a request: the highest commit that the sender has seen from the receiver's
  *     disk
  * @param unixMillis a node's clock, or 0 from a client or release 0.3.0
+ * @param admitsFurtherLinks in a reply: few handshakes wait at the sender, so a client need not
+ *     defer its links to the sender's co-replicas
  */
 public record Hello(
     long clusterId,
@@ -29,7 +31,8 @@ public record Hello(
     Versions versions,
     int votingEpoch,
     WitnessedCommit witnessed,
-    long unixMillis) {
+    long unixMillis,
+    boolean admitsFurtherLinks) {
   /** A commit that a run has reported as durable. */
   public record WitnessedCommit(long runId, long commit) {
     public static final WitnessedCommit NONE = new WitnessedCommit(0, 0);
@@ -57,7 +60,8 @@ public record Hello(
         versions,
         votingEpoch,
         WitnessedCommit.NONE,
-        0);
+        0,
+        false);
   }
 
   public Hello withReceiver(long expectedDiskId, WitnessedCommit witnessedCommit) {
@@ -71,7 +75,8 @@ public record Hello(
         versions,
         0,
         witnessedCommit,
-        unixMillis);
+        unixMillis,
+        admitsFurtherLinks);
   }
 
   public Hello withVersions(Versions newVersions) {
@@ -85,7 +90,8 @@ public record Hello(
         newVersions,
         votingEpoch,
         witnessed,
-        unixMillis);
+        unixMillis,
+        admitsFurtherLinks);
   }
 
   public Hello withClock(long nowMillis) {
@@ -99,7 +105,23 @@ public record Hello(
         versions,
         votingEpoch,
         witnessed,
-        nowMillis);
+        nowMillis,
+        admitsFurtherLinks);
+  }
+
+  public Hello withFurtherLinks(boolean isAdmitted) {
+    return new Hello(
+        clusterId,
+        diskId,
+        runId,
+        recoveredCommit,
+        isReceiverRolledBack,
+        receiverDiskId,
+        versions,
+        votingEpoch,
+        witnessed,
+        unixMillis,
+        isAdmitted);
   }
 
   public static Hello forClient(long clusterId) {
@@ -132,7 +154,8 @@ public record Hello(
         source.hasRemaining()
             ? new WitnessedCommit(source.getLong(), source.getLong())
             : WitnessedCommit.NONE,
-        source.hasRemaining() ? source.getLong() : 0);
+        source.hasRemaining() ? source.getLong() : 0,
+        source.hasRemaining() && source.getBoolean());
   }
 
   public ByteBuffer encode() {
@@ -152,6 +175,7 @@ public record Hello(
         .putLong(witnessed.runId())
         .putLong(witnessed.commit())
         .putLong(unixMillis)
+        .putBoolean(admitsFurtherLinks)
         .toBuffer();
   }
 }

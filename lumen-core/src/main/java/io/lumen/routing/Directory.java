@@ -32,7 +32,7 @@ public interface Directory {
   }
 
   /** Offers a client's links for the directory's own requests. */
-  default void shareLinks(LinkPool links) {}
+  default void shareLinks(LinkPool links, RouterConfig config) {}
 
   /** Asks for newer knowledge soon, preferably from the node at {@code source}. */
   void requestRefresh(@Nullable Address source);

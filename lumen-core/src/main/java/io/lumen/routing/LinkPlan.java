@@ -106,7 +106,8 @@ final class LinkPlan {
     PeerState first = getFirstHome();
     if (first.getLink().hasFailed()
         || first.getStatus() == PeerState.Status.UNAVAILABLE
-        || first.isSuspected()) {
+        || first.isSuspected()
+        || (isDirectPath && homes.isQuorum(homes.findConnectedMask()))) {
       return true;
     }
     lastPacedNanos = first.getLink().isPaced() ? nowNanos : lastPacedNanos;

@@ -79,6 +79,7 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   private final Map<Long, Topology.Endpoint> endpoints = new LinkedHashMap<>();
   private @Nullable Ring ring;
   private @Nullable LinkPool routerLinks;
+  private RouterConfig routerConfig = RouterConfig.DEFAULT;
 
   /** The sources whose reply is awaited, in the order of their polls. */
   private final ArrayDeque<Source> pendingSources = new ArrayDeque<>();
@@ -93,6 +94,9 @@ public final class RemoteDirectory implements Directory, LinkOwner {
 
   /** Identifies the scheduled tick. Earlier ones do nothing. */
   private long tickNumber;
+
+  /** Whether the polled node had spare CPU at its handshake, and its co-replicas are still due. */
+  private boolean mayOpenCoReplicaLinks;
 
   private int maxClientCount;
   private long hedgeNanos;
@@ -185,8 +189,9 @@ public final class RemoteDirectory implements Directory, LinkOwner {
   }
 
   @Override
-  public void shareLinks(LinkPool links) {
+  public void shareLinks(LinkPool links, RouterConfig config) {
     routerLinks = links;
+    routerConfig = config;
   }
 
   @Override
@@ -447,7 +452,28 @@ public final class RemoteDirectory implements Directory, LinkOwner {
         && hello != null
         && hello.clusterId() == getHello().clusterId()
         && source.address().equals(findAddress(hello.diskId()))) {
+      if (source.link().getDiskId() == Link.ANY_DISK) {
+        mayOpenCoReplicaLinks = hello.admitsFurtherLinks() && !source.link().isPaced();
+      }
       routerLinks.adoptLink(source.link());
+      if (mayOpenCoReplicaLinks
+          && source.link().getClientCount() >= routerConfig.minDeferralClientCount()) {
+        mayOpenCoReplicaLinks = false;
+        openCoReplicaLinks(source.link(), routerLinks);
+      }
+    }
+  }
+
+  /**
+   * Connects to the co-replicas of a seed in a small cluster, which a {@link LinkPlan} would defer.
+   * By the first request, the seed may have stalled, or all its clients may begin together.
+   */
+  private void openCoReplicaLinks(Link seedLink, LinkPool links) {
+    Ring current = Objects.requireNonNull(ring);
+    if (current.getMembers().size() <= routerConfig.maxDirectLinks()) {
+      current.findReplicaSets(seedLink.getDiskId()).stream()
+          .flatMap(set -> set.homes().stream())
+          .forEach(home -> links.openLink(home.diskId()));
     }
   }
 

@@ -48,7 +48,7 @@ public record RouterEnvironment(
       RandomGenerator random) {
     var links =
         new LinkPool(scheduler, network, new ClientLinkOwner(directory), directory::findAddress);
-    directory.shareLinks(links);
+    directory.shareLinks(links, config);
     scheduler.repeat(LINK_EXPIRY_INTERVAL_NANOS, () -> links.expireLinks(scheduler.getNanos()));
     return new RouterEnvironment(
         scheduler,

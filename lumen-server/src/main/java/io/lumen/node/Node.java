@@ -285,7 +285,15 @@ public final class Node implements StatusSource {
 
   ConnectionHandler createSession(ConnectionAudit audit) {
     return new PeerSession(
-        context, versionFence, witnesses, links, events, handlers, sessions, audit);
+        context,
+        versionFence,
+        witnesses,
+        links,
+        events,
+        handlers,
+        sessions,
+        audit,
+        environment.inboundHandshakeCount());
   }
 
   /** Returns the router of the RESP and HTTP ports. */

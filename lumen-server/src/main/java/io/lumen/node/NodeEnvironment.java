@@ -5,17 +5,21 @@ import io.lumen.membership.KernelProbe;
 import io.lumen.network.Network;
 import io.lumen.network.Scheduler;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator.SplittableGenerator;
 
 /**
  * Everything outside a {@link Node} but its disk: real in a process, and virtual in the simulator.
  *
+ * @param inboundHandshakeCount the accepted connections of the peer port that are in their TLS or
+ *     token handshake
  * @param supportedFeatureLevel this release's, unless the simulator stands in for another release
  * @param stopHandler told, on the event loop, why the node cannot go on
  */
 public record NodeEnvironment(
     Scheduler eventLoop,
     Network network,
+    IntSupplier inboundHandshakeCount,
     Scheduler heartbeatLoop,
     DatagramSender datagramSender,
     KernelProbe kernelProbe,

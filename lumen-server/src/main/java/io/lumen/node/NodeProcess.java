@@ -165,6 +165,7 @@ public final class NodeProcess implements AutoCloseable {
         new NodeEnvironment(
             scheduler,
             admission.limitNetwork(network),
+            admission::getPeerHandshakeCount,
             heartbeat.getScheduler(),
             heartbeat.getSender(),
             heartbeat.getProbe(),

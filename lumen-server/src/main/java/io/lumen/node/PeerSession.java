@@ -22,6 +22,7 @@ import io.lumen.replication.Acknowledgements;
 import io.lumen.replication.ParallelReplica;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * has opened the connection, the link to that node shares it.
  */
 final class PeerSession implements ConnectionHandler, ParallelHandler {
+  /** With more handshakes in progress, clients arrive faster than the node can admit them. */
+  private static final int MAX_UNCONGESTED_HANDSHAKE_COUNT = 4;
+
+  private final IntSupplier inboundHandshakeCount;
   private final NodeContext context;
   private final VersionFence versionFence;
   private final Witnesses witnesses;
@@ -51,7 +56,9 @@ final class PeerSession implements ConnectionHandler, ParallelHandler {
       PeerListener listener,
       RequestHandlers handlers,
       Set<PeerSession> openSessions,
-      ConnectionAudit audit) {
+      ConnectionAudit audit,
+      IntSupplier inboundHandshakeCount) {
+    this.inboundHandshakeCount = inboundHandshakeCount;
     this.audit = audit;
     this.context = context;
     this.versionFence = versionFence;
@@ -197,7 +204,10 @@ final class PeerSession implements ConnectionHandler, ParallelHandler {
     } else {
       boolean isRolledBack = isNode && witnesses.isRolledBack(hello);
       call.reply(
-          links.createHello(isRolledBack, handlers.replicaReader().getVotingEpoch()).encode());
+          links
+              .createHello(isRolledBack, handlers.replicaReader().getVotingEpoch())
+              .withFurtherLinks(inboundHandshakeCount.getAsInt() <= MAX_UNCONGESTED_HANDSHAKE_COUNT)
+              .encode());
       if (remote == null && !isNode) {
         call.caller().setAudit(new FrameAudit(audit));
         isClient = true;

@@ -12,13 +12,14 @@ import io.lumen.protocol.Role;
 import io.netty.channel.Channel;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps established connections within the {@link DescriptorBudget}.
  *
- * <p>Not thread-safe: the event loop owns it.
+ * <p>Not thread-safe: the event loop owns it. Only {@link #countHandshakes} is for any thread.
  */
 public final class ConnectionAdmission {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionAdmission.class);
@@ -28,6 +29,7 @@ public final class ConnectionAdmission {
   private final Scheduler scheduler;
   private final RateLimiter logLimiter;
   private final int[] clientCountsByPort = new int[DescriptorBudget.PORT_COUNT];
+  private final AtomicInteger peerHandshakeCount = new AtomicInteger();
   private int inboundPeerCount;
   private int outboundPeerCount;
 
@@ -39,6 +41,17 @@ public final class ConnectionAdmission {
 
   DescriptorBudget getBudget() {
     return budget;
+  }
+
+  /** Adds {@code delta} to the handshakes in progress on {@code port}. */
+  void countHandshakes(Port port, int delta) {
+    if (port == Port.PEER) {
+      peerHandshakeCount.addAndGet(delta);
+    }
+  }
+
+  public int getPeerHandshakeCount() {
+    return peerHandshakeCount.get();
   }
 
   /** Counts an accepted channel until it closes; returns false if its share is used up. */

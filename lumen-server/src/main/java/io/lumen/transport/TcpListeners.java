@@ -112,8 +112,10 @@ public final class TcpListeners {
     channel.closeFuture().addListener(_ -> removal.run());
     anonymous.addChannel(channel);
     access.secureChannel(port, channel);
+    admission.countHandshakes(port, 1);
     Runnable onMoved =
         () -> {
+          admission.countHandshakes(port, -1);
           if (!admission.tryAdmit(port, channel)) {
             channel.pipeline().addLast(new Refuser(port));
             return;
@@ -129,7 +131,9 @@ public final class TcpListeners {
           initializer.accept(channel);
           access.closeOnRevocation(port, channel);
         };
-    channel.pipeline().addLast(new ChannelHandoff(eventLoop, onMoved, _ -> {}));
+    channel
+        .pipeline()
+        .addLast(new ChannelHandoff(eventLoop, onMoved, _ -> admission.countHandshakes(port, -1)));
   }
 
   private static final class Refuser extends ChannelInboundHandlerAdapter {

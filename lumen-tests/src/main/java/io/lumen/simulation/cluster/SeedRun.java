@@ -55,7 +55,10 @@ public final class SeedRun {
   /** Every seed with remainder 1 writes again after its links have closed. */
   private static final int IDLE_SEED_INTERVAL = 5;
 
-  /** In every seed with a remainder below 3, clients defer their links, as many do with TLS. */
+  /**
+   * In every seed with a remainder below 3, clients open their links as many do with TLS. In three
+   * of four such seeds the nodes report a backlog of handshakes, so the clients defer them.
+   */
   private static final int LINK_DEFERRAL_SEED_INTERVAL = 11;
 
   /** Every seed with a remainder below 4 also runs a {@link CutoffTraffic}. */
@@ -122,6 +125,7 @@ public final class SeedRun {
     counters = cluster.getCounters();
     if (seed % LINK_DEFERRAL_SEED_INTERVAL < 3) {
       cluster.setMinDeferralClientCount(1);
+      cluster.setInboundHandshakeCount(seed % 4 == 0 ? 0 : 100);
     }
     if (random.nextInt(SEEDS_PER_JAVA_CLIENT) == 0) {
       cluster.addJavaClient();

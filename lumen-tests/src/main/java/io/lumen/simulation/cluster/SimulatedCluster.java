@@ -63,6 +63,7 @@ public final class SimulatedCluster {
   private final Map<String, Long> counters = new TreeMap<>();
   private final List<RecordStore> offHeapStores = new ArrayList<>();
   private int addressCount;
+  private int inboundHandshakeCount;
   private int minDeferralClientCount = RouterConfig.DEFAULT.minDeferralClientCount();
 
   /** Starts {@code nodeCount} nodes, initializes their ring, and returns once all vote. */
@@ -168,6 +169,15 @@ public final class SimulatedCluster {
   /** Sets {@link RouterConfig#minDeferralClientCount} for the clients that start later. */
   public void setMinDeferralClientCount(int clientCount) {
     minDeferralClientCount = clientCount;
+  }
+
+  /** Makes every node report this many handshakes in progress. Simulated ones take no time. */
+  public void setInboundHandshakeCount(int handshakeCount) {
+    inboundHandshakeCount = handshakeCount;
+  }
+
+  int getInboundHandshakeCount() {
+    return inboundHandshakeCount;
   }
 
   private RemoteDirectory startClient(RouterConfig config) {

@@ -153,6 +153,7 @@ public final class SimulatedNode {
               connectionAttemptCount++;
               tcp.connect(destination, new ObservedSession(getRun(), handler));
             },
+            cluster::getInboundHandshakeCount,
             heartbeatLoop,
             udp,
             udp,

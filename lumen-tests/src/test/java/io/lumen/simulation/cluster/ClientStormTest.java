@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.metrics.NodeStatistics;
 import io.lumen.protocol.Outcome;
+import io.lumen.routing.RouterConfig;
 import io.lumen.simulation.NetworkConditions;
 import io.lumen.simulation.SimulatedProcess;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients do not multiply the work of nodes that are stalled or overloaded. */
 class ClientStormTest {
@@ -37,8 +40,10 @@ class ClientStormTest {
         .containsExactly(Outcome.SAVED);
   }
 
-  @Test
-  void pauseOfAllNodesCausesNoResend() {
+  @ParameterizedTest(name = "minDeferralClientCount={0}")
+  @ValueSource(ints = {Integer.MAX_VALUE, RouterConfig.MANY_CLIENTS})
+  void pauseOfAllNodesCausesNoResend(int minDeferralClientCount) {
+    cluster.setMinDeferralClientCount(minDeferralClientCount);
     List<Gateway> clients = Stream.generate(cluster::addDirectClient).limit(200).toList();
     runLoad(clients, 20, 50, 32);
 

@@ -58,6 +58,20 @@ class ManyClientsLinksTest {
   }
 
   @Test
+  void clientsOfASeedWithoutABacklogNeedNoHandshakeWhenItPauses() {
+    var cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
+    List<Gateway> clients = addClients(cluster, CLIENT_COUNT, 0);
+    assertThat(countConnections(clients)).containsOnly(3);
+
+    cluster.getNodes().getFirst().getProcess().pause();
+    long startNanos = cluster.getSimulation().getNanos();
+    writeKeys(cluster, clients, 1);
+
+    assertThat(cluster.getSimulation().getNanos() - startNanos)
+        .isLessThan(MILLISECONDS.toNanos(100));
+  }
+
+  @Test
   void loneClientForwardsToEachReplicaSet() {
     var cluster = new SimulatedCluster(1, RELAYING_NODE_COUNT, ClusterSettings.DEFAULT);
     List<Gateway> clients = addClients(cluster, 1);
@@ -80,10 +94,17 @@ class ManyClientsLinksTest {
     assertThat(countConnections(clients)).allMatch(count -> count <= 5 + 1);
   }
 
-  /** Returns once gossip has spread every address, and each client has polled the seed again. */
+  /** Adds clients that arrive together, so that the nodes have a backlog of handshakes. */
   private static List<Gateway> addClients(SimulatedCluster cluster, int clientCount) {
+    return addClients(cluster, clientCount, clientCount);
+  }
+
+  /** Returns once gossip has spread every address, and each client has polled the seed again. */
+  private static List<Gateway> addClients(
+      SimulatedCluster cluster, int clientCount, int handshakeCount) {
     cluster.getSimulation().runFor(SECONDS.toNanos(5));
     cluster.setMinDeferralClientCount(RouterConfig.MANY_CLIENTS);
+    cluster.setInboundHandshakeCount(handshakeCount);
     List<Gateway> clients = Stream.generate(cluster::addDirectClient).limit(clientCount).toList();
     cluster.getSimulation().runFor(SECONDS.toNanos(2));
     return clients;

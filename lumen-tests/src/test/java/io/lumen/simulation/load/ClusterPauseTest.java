@@ -2,9 +2,11 @@ package io.lumen.simulation.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.routing.RouterConfig;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All nodes pause for 2 s, while 200 clients use 60% of their CPU. */
 class ClusterPauseTest {
@@ -21,9 +23,10 @@ class ClusterPauseTest {
 
   @RegisterExtension final TablePrinter tablePrinter = new TablePrinter(scenario);
 
-  @Test
-  void pauseFailsNothingAndAddsFewAttempts() {
-    LoadStream writers = startLoad(scenario);
+  @ParameterizedTest(name = "minDeferralClientCount={0}")
+  @ValueSource(ints = {Integer.MAX_VALUE, RouterConfig.MANY_CLIENTS})
+  void pauseFailsNothingAndAddsFewAttempts(int minDeferralClientCount) {
+    LoadStream writers = startLoad(scenario, minDeferralClientCount);
     scenario.runUntilSecond(PAUSE_SECOND);
     scenario.getNodes().forEach(node -> node.getProcess().pause());
     scenario.runUntilSecond(RESUME_SECOND);
@@ -32,7 +35,7 @@ class ClusterPauseTest {
     scenario.drainStreams();
     // Periodic work doubles the p99 of some seconds, so the same seconds are compared.
     LoadScenario control = createScenario();
-    LoadStream controlWriters = startLoad(control);
+    LoadStream controlWriters = startLoad(control, minDeferralClientCount);
     control.runUntilSecond(END_SECOND + 1);
 
     assertThat(writers.getStatistics(0, END_SECOND).getFailureCount()).as("failures").isZero();
@@ -52,7 +55,8 @@ class ClusterPauseTest {
     return new LoadScenario(1, 3, 50);
   }
 
-  private static LoadStream startLoad(LoadScenario scenario) {
+  private static LoadStream startLoad(LoadScenario scenario, int minDeferralClientCount) {
+    scenario.getCluster().setMinDeferralClientCount(minDeferralClientCount);
     LoadStream writers =
         scenario.addStream("Writers", scenario.addClients(200), new LoadKeys(50_000, _ -> true));
     scenario.getNodes().forEach(node -> scenario.limitCapacity(node, Resource.CPU, 2 * WRITE_RATE));
