@@ -141,11 +141,12 @@ class TcpListenersTest {
         .forEach(NettyNetwork::stopEventLoop);
   }
 
-  private void openPort(Port port, AccessControl access, Consumer<Channel> initializer)
+  private ConnectionAdmission openPort(Port port, AccessControl access, Consumer<Channel> initializer)
       throws IOException {
     var admission = new ConnectionAdmission(budget, new NettyScheduler(serverLoop));
     new TcpListeners(serverLoop, serverHandshakeLoop, LOOPBACK, access, admission)
         .listen(port, address.port(), initializer);
+    return admission;
   }
 
   private void openPeerPort() throws IOException {
@@ -177,6 +178,22 @@ class TcpListenersTest {
     loopRelease.complete(true);
     for (int count = 0; count < connectionCount; count++) {
       assertThat((Object) admittedChannels.take().eventLoop()).isSameAs(serverLoop);
+    }
+  }
+
+  @Test
+  void countsEachHandshakeUntilItSucceedsOrFails() throws Exception {
+    ConnectionAdmission admission =
+        openPort(Port.PEER, AccessControl.load(credentialsDirectory, false), admittedChannels::add);
+
+    try (var _ = new Socket(LOOPBACK, address.port())) {
+      openConnection(createNetwork(Role.WRITE));
+      admittedChannels.take();
+      assertThat(admission.getPeerHandshakeCount()).isEqualTo(1);
+    }
+
+    while (admission.getPeerHandshakeCount() != 0) {
+      Thread.sleep(1);
     }
   }
 
