@@ -141,8 +141,8 @@ class TcpListenersTest {
         .forEach(NettyNetwork::stopEventLoop);
   }
 
-  private ConnectionAdmission openPort(Port port, AccessControl access, Consumer<Channel> initializer)
-      throws IOException {
+  private ConnectionAdmission openPort(
+      Port port, AccessControl access, Consumer<Channel> initializer) throws IOException {
     var admission = new ConnectionAdmission(budget, new NettyScheduler(serverLoop));
     new TcpListeners(serverLoop, serverHandshakeLoop, LOOPBACK, access, admission)
         .listen(port, address.port(), initializer);
