@@ -185,7 +185,14 @@ public final class Node implements StatusSource {
     router = createRouter(context, links, routerConfig, environment.random().split());
     forwarded = new ForwardedRequests(context, epochFence, router, routerConfig.maxQueuedBytes());
     inactiveHomes = new InactiveHomes(context, membership);
-    catchUp = new CatchUp(context, voting, links, inactiveHomes, this::updatePhase);
+    catchUp =
+        new CatchUp(
+            context,
+            voting,
+            links,
+            inactiveHomes,
+            environment.minSplitRecordCount(),
+            this::updatePhase);
     cutoffs = new CutoffReplica(context, voting, links, catchUp::getCopiedEpoch, this::updatePhase);
     lifecycle =
         new NodeLifecycle(

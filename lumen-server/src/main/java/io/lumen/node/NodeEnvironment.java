@@ -14,6 +14,8 @@ import java.util.random.RandomGenerator.SplittableGenerator;
  * @param inboundHandshakeCount the accepted connections of the peer port that are in their TLS or
  *     token handshake
  * @param supportedFeatureLevel this release's, unless the simulator stands in for another release
+ * @param minSplitRecordCount {@link io.lumen.repair.CatchUp#MIN_SPLIT_RECORD_COUNT}, unless the
+ *     simulator lowers it
  * @param stopHandler told, on the event loop, why the node cannot go on
  */
 public record NodeEnvironment(
@@ -24,5 +26,6 @@ public record NodeEnvironment(
     DatagramSender datagramSender,
     KernelProbe kernelProbe,
     int supportedFeatureLevel,
+    int minSplitRecordCount,
     SplittableGenerator random,
     Consumer<StopReason> stopHandler) {}

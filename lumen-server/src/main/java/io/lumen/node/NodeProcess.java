@@ -17,6 +17,7 @@ import io.lumen.network.SaturationDetector;
 import io.lumen.network.Scheduler;
 import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.Versions;
+import io.lumen.repair.CatchUp;
 import io.lumen.resp.RespService;
 import io.lumen.routing.RouterConfig;
 import io.lumen.storage.FileDisk;
@@ -170,6 +171,7 @@ public final class NodeProcess implements AutoCloseable {
             heartbeat.getSender(),
             heartbeat.getProbe(),
             Versions.CURRENT.supportedFeatureLevel(),
+            CatchUp.MIN_SPLIT_RECORD_COUNT,
             random,
             reason -> stopReason.complete(Optional.of(reason)));
     RouterConfig router =

@@ -65,7 +65,7 @@ public final class CatchUp {
   private static final long REPORT_SOURCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** With fewer records, the first steps of two more pulls cost more than they save. */
-  private static final int MIN_SPLIT_RECORDS = 100_000;
+  public static final int MIN_SPLIT_RECORD_COUNT = 100_000;
 
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -73,6 +73,7 @@ public final class CatchUp {
   private final VotingState voting;
   private final PeerLinks links;
   private final InactiveHomes inactiveHomes;
+  private final int minSplitRecordCount;
   private final Runnable progressListener;
   private final BackgroundBudget budget;
   private final RandomGenerator hashKeySource;
@@ -90,12 +91,14 @@ public final class CatchUp {
       VotingState voting,
       PeerLinks links,
       InactiveHomes inactiveHomes,
+      int minSplitRecordCount,
       Runnable progressListener) {
     hashKeySource = new SplittableRandom(context.runId);
     this.context = context;
     this.voting = voting;
     this.links = links;
     this.inactiveHomes = inactiveHomes;
+    this.minSplitRecordCount = minSplitRecordCount;
     this.progressListener = progressListener;
     copySteps = new CopyStepCounter(context);
     budget = context.store.createBackgroundBudget();
@@ -203,7 +206,7 @@ public final class CatchUp {
     List<Member> sources = findSources(set);
     int partitionCount = countPartitions(set);
     if (partitionCount < 2
-        || countRecords(set) < MIN_SPLIT_RECORDS
+        || countRecords(set) < minSplitRecordCount
         || sources.stream().filter(it -> isVoting(it) && !isEvicting(it)).count() < 2
         || tasks.stream().anyMatch(it -> it.replicaSet.equals(set))) {
       tasks.add(new Task(set, sources, 1, false, null));

@@ -35,6 +35,7 @@ public enum Invariant {
   MIRROR("a healthy target keeps the highest emitted version, with its value and time"),
   SCRUB("scrubbing repairs the damage that recovery would meet, and reports no other"),
   LIFE_CYCLE("deletes, resets and silent listings obey the rules of the history checker"),
+  EPOCH_FENCE("a parallel phase takes a request only under the homes of its sender's ring"),
   SINGLE_RING("every epoch has one ring"),
   AVAILABILITY("a key with a healthy quorum that has room does not fail"),
   GOODPUT("a quorum that needs slow homes acknowledges what they can store"),

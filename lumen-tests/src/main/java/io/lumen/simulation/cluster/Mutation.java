@@ -19,6 +19,7 @@ public enum Mutation {
   WATERMARK_SURVIVES_DISK_ID("peer.Watermarks", "discardAfterDiskIdChange", null),
   WATERMARK_OF_ANY_SOURCE("peer.Watermarks", "isOfSource", 1),
   NO_EPOCH_FENCE("ring.ReplicaSet", "hasChangedSince", 0),
+  NO_PARALLEL_EPOCH_FENCE("replication.ParallelReplica$Worker", "passesFence", 1),
   NO_JOINT_QUORUM("ring.ReplicaSet", "isNewQuorum", 1),
   CONFLICTS_REACH_NEW_HOMES("quorum.Coordinator", "selectDeferredHomes", 0),
   COPY_BY_DIGESTS("repair.CatchUp$Task", "usesDigests", 1),

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.NodeContext;
+import io.lumen.peer.VotingState;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
@@ -72,8 +73,22 @@ public final class ReplicaChecker implements NodeListener {
       if (!checked.setIndexes().get(set.index()) && node.getNode().getVotingState().isVoting(set)) {
         checked.setIndexes().set(set.index());
         checkCaughtUp(node, ring, set);
+      } else if (!checked.setIndexes().get(set.index()) && hasCaughtUpAtOneEnd(node, set)) {
+        cluster.incrementCounter("tasks during half-complete catch-ups");
       }
     }
+  }
+
+  /** Returns whether only one of the first and the last partition of {@code set} is caught up. */
+  private static boolean hasCaughtUpAtOneEnd(SimulatedNode node, ReplicaSet set) {
+    VotingState voting = node.getNode().getVotingState();
+    return voting.isCaughtUp(selectPartition(set, set.ranges().getFirst().first()))
+        != voting.isCaughtUp(selectPartition(set, set.ranges().getLast().last()));
+  }
+
+  private static ReplicaSet selectPartition(ReplicaSet set, int partition) {
+    List<PartitionRange> ranges = List.of(new PartitionRange(partition, partition));
+    return new ReplicaSet(set.index(), set.homes(), set.newHomeMask(), set.fence(), ranges);
   }
 
   /** The disk may have space again before the node votes, while a pull or a witness is awaited. */

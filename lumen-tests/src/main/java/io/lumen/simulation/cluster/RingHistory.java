@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Every ring that any node has adopted. Checks that no epoch has two. */
 public final class RingHistory implements NodeListener {
@@ -112,6 +113,11 @@ public final class RingHistory implements NodeListener {
   /** Returns the ring of the highest epoch, which most nodes may not know yet. */
   public Ring getLatest() {
     return ringsByEpoch.lastEntry().getValue();
+  }
+
+  /** Returns null if that ring was abandoned or forgotten. */
+  @Nullable Ring findRing(int epoch) {
+    return ringsByEpoch.get(epoch);
   }
 
   /** Returns the rings from {@code firstEpoch} on, in order. */

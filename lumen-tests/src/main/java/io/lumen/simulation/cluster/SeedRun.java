@@ -78,6 +78,9 @@ public final class SeedRun {
   /** In one seed of this many, the direct client has the Java client's workers. */
   private static final int SEEDS_PER_JAVA_CLIENT = 3;
 
+  /** In one seed of this many, catch-ups of any size are divided between their two sources. */
+  private static final int SEEDS_PER_DIVIDED_CATCH_UP = 2;
+
   /** One seed in this many also runs a {@link PortTraffic}. */
   private static final int SEEDS_PER_PORT_TRAFFIC = 2;
 
@@ -126,6 +129,9 @@ public final class SeedRun {
     if (seed % LINK_DEFERRAL_SEED_INTERVAL < 3) {
       cluster.setMinDeferralClientCount(1);
       cluster.setInboundHandshakeCount(seed % 4 == 0 ? 0 : 100);
+    }
+    if (random.nextInt(SEEDS_PER_DIVIDED_CATCH_UP) == 0) {
+      cluster.setMinSplitRecordCount(0);
     }
     if (random.nextInt(SEEDS_PER_JAVA_CLIENT) == 0) {
       cluster.addJavaClient();

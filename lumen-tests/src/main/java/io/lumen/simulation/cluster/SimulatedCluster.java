@@ -9,6 +9,7 @@ import io.lumen.allocation.TokenAllocator;
 import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Versions;
+import io.lumen.repair.CatchUp;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.routing.RemoteDirectory;
@@ -62,6 +63,7 @@ public final class SimulatedCluster {
   private final Operator operator;
   private final Map<String, Long> counters = new TreeMap<>();
   private final List<RecordStore> offHeapStores = new ArrayList<>();
+  private int minSplitRecordCount = CatchUp.MIN_SPLIT_RECORD_COUNT;
   private int addressCount;
   private int inboundHandshakeCount;
   private int minDeferralClientCount = RouterConfig.DEFAULT.minDeferralClientCount();
@@ -164,6 +166,15 @@ public final class SimulatedCluster {
   void replaceClient(Gateway client, boolean isDirect) {
     clients.remove(client);
     startClient(isDirect ? RouterConfig.DEFAULT : FORWARDING_CONFIG);
+  }
+
+  /** Replaces {@link CatchUp#MIN_SPLIT_RECORD_COUNT} for the nodes that start later. */
+  void setMinSplitRecordCount(int recordCount) {
+    minSplitRecordCount = recordCount;
+  }
+
+  int getMinSplitRecordCount() {
+    return minSplitRecordCount;
   }
 
   /** Sets {@link RouterConfig#minDeferralClientCount} for the clients that start later. */

@@ -158,6 +158,7 @@ public final class SimulatedNode {
             udp,
             udp,
             supportedFeatureLevel,
+            cluster.getMinSplitRecordCount(),
             random,
             reason -> handleStop(reason.message()));
     Node node;
@@ -444,6 +445,7 @@ public final class SimulatedNode {
     @Override
     public void onTakenFrame(Frame frame) {
       cluster.incrementCounter("parallel " + frame.type());
+      FenceChecker.checkTakenRequest(cluster.getRings(), SimulatedNode.this, frame);
       observeFrame(frame);
     }
 

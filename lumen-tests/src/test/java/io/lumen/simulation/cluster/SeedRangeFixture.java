@@ -36,6 +36,7 @@ abstract class SeedRangeFixture {
           "exits with suspect records",
           "parallel REPLICATE",
           "parallel READ_RECORDS",
+          "tasks during half-complete catch-ups",
           "mirrored keys",
           "RESP reads",
           "HTTP writes",
