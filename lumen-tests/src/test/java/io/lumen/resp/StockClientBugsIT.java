@@ -11,6 +11,7 @@ import io.lumen.resp.StockClient.Library;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,9 +74,13 @@ class StockClientBugsIT {
       assertThat(writeKeys(client)).containsOnly("SAVED");
       assertThat(writeKeys(control)).containsOnly("SAVED");
 
-      cluster.stopNodes(FAILED_NODE);
+      // node-redis refreshes its map some seconds after the close, so it writes during the stop.
+      var stop = CompletableFuture.runAsync(() -> cluster.stopNodes(FAILED_NODE));
+      await()
+          .atMost(RECOVERY_TIMEOUT)
+          .until(() -> KEYS.stream().anyMatch(key -> writeKey(client, key).startsWith("error: ")));
+      stop.get();
 
-      assertThat(writeKeys(client)).anyMatch(reply -> reply.startsWith("error: "));
       assertThat(writeKeys(control)).containsOnly("SAVED");
     }
   }
