@@ -15,7 +15,7 @@ The profile also gave 950 of the client's 3,490 ns per write to `KeyTable`, `Wri
 |---|---|---|
 | How is a cover requested? | A flag on each key of an ordinary read | It passes coordinators and relays unchanged, and shares their frames. A frame type would need its own queue, credit and latency estimate. The cost: a cover waits for a commit if a plain key of its frame does. |
 | A cover finds two values of one version | It becomes an ordinary resolving read | The votes of that read are durable. |
-| Another value of an unanswered version | It is held alone, until one write of that version or a higher one has a quorum | The plan admitted writes strictly in order. By reasoning, each such pair would then take one commit, also for all later writes of the key. |
+| Another value of an unanswered version | It is held until the earlier write of that version ends, and [holds higher versions until its verdict](../bugs/cutoffs/rejected-value-arrives-late.md) | The plan admitted writes strictly in order. By reasoning, each such pair would then take one commit, also for all later writes of the key. |
 | Does a write wait for an earlier *equal* one? | Its answer does | Otherwise a duplicate could be `SAVED` after its original was `SUPERSEDED`. |
 | Does a failure wait for earlier writes? | No | It depends on none, and shedding must free memory at once. |
 | Is a `SAVED` write still a cover? | Yes | Under congestion, reads are rationed as before, and a short chain has no other. |

@@ -28,7 +28,8 @@ Each execution leaves the homes in the same state as one in which x was acknowle
 
 | Execution | The indistinguishable one |
 |---|---|
-| A takes x, and B rejects it. C gets it after a higher version, so for C it is a late reading. | The replies of A and C reach the router before that of B: `SUPERSEDED`. Failing would also fail every cut-off in which x won by two homes to one. |
+| A takes x, and B rejects it. C gets it after a higher version, so for C it is a late reading. | The replies of A and C reach the router before that of B: `SUPERSEDED`. [Two ways into this case are closed](rejected-value-arrives-late.md). |
 | Only B has rejected x, C has overwritten y, and B is then lost. | y was never written, and A and B saved x. To tell them apart, C must keep every version after T, which is the history that Lumen does not store. |
+| The same, but B abstains, or its page is 2 s late. | The same. Waiting for a late page would need every home whenever one alone has a key's highest answer. Without writers' times most pages have such a key, so one hung or half-reachable node would block every bill. |
 
 A value that timed out and met no rival may enter the cut-off once a higher version is stored. That is correct: it is then a late reading.

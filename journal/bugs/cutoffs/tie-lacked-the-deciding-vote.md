@@ -31,4 +31,4 @@ The router reported `CONFLICT`, the outcome in the order of the calls.
 The checker already accepted a value that reaches a home after a higher version. But it compared each record only with the store before the frame, and so counted three rejections.
 It now also considers the earlier records of that frame.
 
-Untried: the router could avoid this instance, by holding higher versions until a write whose cover implies `CONFLICT` has its verdict. With two clients, the case would remain.
+[The router now avoids this](rejected-value-arrives-late.md).

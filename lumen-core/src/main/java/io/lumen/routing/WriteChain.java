@@ -27,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A write is held while an earlier open one has another generation, its version with another
  *       value, or a lower version and no cover. So the first open write is never held.
- *   <li>The outcome that a write's first cover implies replaces the verdict SUPERSEDED, which a
- *       later write may have caused.
+ *   <li>It is also held while an earlier, lower one is open that may end as CONFLICT. Homes that
+ *       got that value after the higher version would take it into a cut-off as a late reading.
+ *   <li>The outcome that a write's first cover implies replaces the verdict SUPERSEDED, if a later
+ *       write may have caused that.
  *   <li>A write with a quorum finishes after the earlier ones that are not lower, and takes account
  *       of their outcomes, because it may have passed them.
  * </ol>
@@ -60,6 +62,12 @@ final class WriteChain extends KeyTable.Owner {
 
     /** Whether a quorum holds its version or a higher one, so that no value of it can still win. */
     private boolean isValueDecided;
+
+    /** Whether it was held for another value of its version. */
+    private boolean hasRival;
+
+    /** Whether it has stopped holding higher writes before its verdict. */
+    private boolean hasReleasedHigherWrites;
 
     private boolean isResent;
 
@@ -108,7 +116,11 @@ final class WriteChain extends KeyTable.Owner {
     }
 
     private boolean mayBeOvertaken() {
-      return coveredOutcome != null;
+      return hasReleasedHigherWrites && coveredOutcome != null;
+    }
+
+    private boolean mayConflict() {
+      return hasRival || coveredOutcome == Outcome.CONFLICT || inheritedOutcome == Outcome.CONFLICT;
     }
 
     private boolean needsCover() {
@@ -168,12 +180,13 @@ final class WriteChain extends KeyTable.Owner {
   private final class OpenWrites {
     private @Nullable Entry highest;
     private @Nullable Entry lowestUncovered;
+    private @Nullable Entry lowestConflicting;
     private boolean hasSeveralGenerations;
 
     /** Whether a held write waits for the cover of an earlier one. */
     private boolean isCoverAwaited;
 
-    /** Has the first {@link #indexedCount} entries. Rising writes never need it. */
+    /** Has the undecided ones of the first {@link #indexedCount}. Rising writes never need it. */
     private final Map<KeyVersion, Entry> lastEntriesByVersion = new HashMap<>();
 
     private int indexedCount;
@@ -183,7 +196,16 @@ final class WriteChain extends KeyTable.Owner {
       Entry entry = entries.get(position);
       boolean isAboveUncovered = isAboveUncovered(entry);
       isCoverAwaited |= isAboveUncovered;
-      return !isAboveUncovered && !hasOtherGeneration(entry) && !hasOtherValue(entry, position);
+      boolean hasOtherValue = hasOtherValue(entry, position);
+      entry.hasRival |= hasOtherValue;
+      return !isAboveUncovered
+          && !isAboveConflicting(entry)
+          && !hasOtherGeneration(entry)
+          && !hasOtherValue;
+    }
+
+    private boolean isAboveConflicting(Entry entry) {
+      return lowestConflicting != null && entry.compareWith(lowestConflicting) > 0;
     }
 
     private boolean isAboveUncovered(Entry entry) {
@@ -196,17 +218,17 @@ final class WriteChain extends KeyTable.Owner {
     }
 
     private boolean hasOtherValue(Entry entry, int position) {
-      if (entry.isValueDecided || isAboveAll(entry)) {
+      if (isAboveAll(entry)) {
         return false;
       }
       for (; indexedCount < position; indexedCount++) {
         Entry earlier = entries.get(indexedCount);
-        if (earlier.verdict == null) {
+        if (!earlier.isValueDecided) {
           lastEntriesByVersion.put(earlier.version, earlier);
         }
       }
       Entry last = lastEntriesByVersion.get(entry.version);
-      return last != null && (last.isHeld || !entry.isDuplicateOf(last));
+      return last != null && ((last.isHeld && last.hasRival) || !entry.isDuplicateOf(last));
     }
 
     private boolean isAboveAll(Entry entry) {
@@ -223,6 +245,10 @@ final class WriteChain extends KeyTable.Owner {
       if (entry.needsCover() && !isAboveUncovered(entry)) {
         lowestUncovered = entry;
       }
+      if (entry.mayConflict() && !isAboveConflicting(entry)) {
+        lowestConflicting = entry;
+      }
+      entry.hasReleasedHigherWrites |= !entry.needsCover() && !entry.mayConflict();
     }
   }
 

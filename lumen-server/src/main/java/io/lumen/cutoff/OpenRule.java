@@ -13,8 +13,8 @@ import java.util.function.ObjIntConsumer;
 /**
  * Keeps the open answers of the unclosed cut-offs from falling. Of the stored and the incoming
  * version of a key, one stays live. If its time is after a cut-off's, and the other's is not, the
- * other enters that cut-off's open space, in the same commit. If they are two values of one
- * version, that version enters the conflict space.
+ * other enters that cut-off's open space, in the same commit, unless it is an incoming copy. If
+ * they are two values of one version, that version enters the conflict space.
  */
 final class OpenRule implements ApplyHook {
   private static final int MAX_RETAINED_SINK_BYTES = 1 << 20;
@@ -75,10 +75,15 @@ final class OpenRule implements ApplyHook {
       }
       if (isReplacing) {
         addReplacedRecord(pending.replaced(), stored, storedOffset);
-      } else if (!isRejected(result)) {
+      } else if (isClientWrite(receiveTime) && !isRejected(result)) {
         addSupersededRecord(pending.superseded(), batch, index, receiveTime);
       }
     }
+  }
+
+  /** A copy acknowledges no write, and could give a losing value its second vote. */
+  private static boolean isClientWrite(int receiveTime) {
+    return receiveTime != 0;
   }
 
   /** A stored value that loses a conflict is kept nevertheless, as it has replaced a lower one. */
@@ -98,9 +103,7 @@ final class OpenRule implements ApplyHook {
       ByteSink sink, RecordBatch batch, int index, int receiveTime) {
     int offset = sink.getSize();
     Records.appendCopy(sink, batch.getBuffer(), batch.getOffset(index));
-    if (receiveTime != 0) {
-      Records.stampArrival(sink.getBuffer(), offset, receiveTime);
-    }
+    Records.stampArrival(sink.getBuffer(), offset, receiveTime);
   }
 
   @Override

@@ -64,11 +64,17 @@ final class WriteChainModel {
 
     int endForeignCount;
     boolean isSent;
+    @Nullable Outcome verdict;
     @Nullable Outcome outcome;
 
     Call(Write write, int startForeignCount) {
       this.write = write;
       this.startForeignCount = startForeignCount;
+    }
+
+    @Override
+    public String toString() {
+      return "%s: verdict=%s, outcome=%s".formatted(write, verdict, outcome);
     }
   }
 
@@ -121,14 +127,26 @@ final class WriteChainModel {
     for (int position = 0; position < WRITE_COUNT; position++) {
       Call call = calls.get(position);
       if (VERDICTS.contains(call.outcome)) {
-        assertThat(call.outcome).as("outcome %d", position).isIn(listAllowedOutcomes(position));
+        assertThat(call.outcome)
+            .as("outcome %d of %s", position, calls)
+            .isIn(listAllowedOutcomes(position));
       }
       if (call.outcome == Outcome.SAVED) {
         assertThat(savedValuesByVersion.computeIfAbsent(call.write.version, _ -> call.write.value))
             .as("outcome %d saves the only value of its version", position)
             .isEqualTo(call.write.value);
       }
+      if (call.outcome == Outcome.CONFLICT) {
+        checkRejection(call.write, position);
+      }
     }
+  }
+
+  /** A value that the homes have only taken as a late reading is in a cut-off. */
+  private void checkRejection(Write write, int position) {
+    assertThat(calls.subList(0, position + 1))
+        .as("outcome %d is CONFLICT only if the homes have rejected that value", position)
+        .anyMatch(call -> call.write.equals(write) && call.verdict == Outcome.CONFLICT);
   }
 
   private boolean isComplete() {
@@ -253,6 +271,7 @@ final class WriteChainModel {
 
   private void endWrite(int position, Outcome verdict) {
     if (openPositions.remove(Integer.valueOf(position))) {
+      calls.get(position).verdict = verdict;
       driver.recordVerdict(position, verdict);
     }
   }

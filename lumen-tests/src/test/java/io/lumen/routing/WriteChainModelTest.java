@@ -30,6 +30,7 @@ class WriteChainModelTest {
   @ParameterizedTest
   @CsvSource({
     "WriteChain$OpenWrites, isAboveUncovered, 0",
+    "WriteChain$OpenWrites, isAboveConflicting, 0",
     "WriteChain$OpenWrites, hasOtherGeneration, 0",
     "WriteChain$OpenWrites, hasOtherValue, 0",
     "WriteChain$OpenWrites, mayFinish, 1",

@@ -110,10 +110,35 @@ class WriteChainTest {
     IntStream.range(0, 4).forEach(value -> driver.addWrite(createRecord(0, 1, value)));
     assertThat(addWrites(2)).containsExactly(0);
 
-    assertThat(coverWithAbsentKey()).containsExactly(4);
-    assertThat(finishWrite(0, SUPERSEDED)).containsExactly(1, 2, 3);
-    finishWrite(1, SUPERSEDED);
+    assertThat(coverWithAbsentKey()).isEmpty();
+    assertThat(finishWrite(0, SAVED)).containsExactly(1, 2, 3);
+    assertThat(finishWrite(1, CONFLICT)).isEmpty();
+    assertThat(finishWrite(2, CONFLICT)).isEmpty();
+    assertThat(finishWrite(3, CONFLICT)).containsExactly(4);
     assertThat(listOutcomes(2)).containsExactly(SAVED, CONFLICT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONFLICT", "SUPERSEDED"})
+  void aCoverThatImpliesAConflictReleasesNoHigherWrite(Outcome verdict) {
+    addWrites(1, 2);
+    chain.finishCover(chain.startCover(), createRecord(0, 1, 1));
+
+    assertThat(driver.takeReleasedPositions()).isEmpty();
+    assertThat(chain.needsCover()).isFalse();
+    assertThat(finishWrite(0, verdict)).containsExactly(1);
+    assertThat(driver.findOutcome(0)).isEqualTo(verdict);
+  }
+
+  /** One home may have voted for the first value, and another may get the second one before it. */
+  @Test
+  void anotherValueWaitsForTheFirstEvenAfterAHigherVersionIsSaved() {
+    addWrites(1, 2);
+    assertThat(coverWithAbsentKey()).containsExactly(1);
+    driver.addWrite(createRecord(0, 1, 1));
+
+    assertThat(finishWrite(1, SAVED)).isEmpty();
+    assertThat(finishWrite(0, SAVED)).containsExactly(2);
   }
 
   @Test

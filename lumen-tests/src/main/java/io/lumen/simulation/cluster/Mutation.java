@@ -67,6 +67,8 @@ public enum Mutation {
   FAST_PATH_SKIPS_CUTOFF("storage.FastPath", "requiresHook", 0),
   CUTOFF_IGNORES_SUPERSEDED_WRITE("cutoff.OpenRule", "addSupersededRecord", null),
   CUTOFF_TAKES_CONFLICT("cutoff.OpenRule", "isRejected", 0),
+  CUTOFF_TAKES_LATE_COPY("cutoff.OpenRule", "isClientWrite", 1),
+  CUTOFF_TAKES_OVERTAKEN_CONFLICT("routing.WriteChain$Entry", "mayConflict", 0),
   CUTOFF_TRUSTS_LIVE_RECORDS("cutoff.LocalCutoffs", "hasStoredLaterTime", 0),
   CUTOFF_VOTE_WITHOUT_CAPACITY("cutoff.LocalCutoffs", "abstainForCapacity", null),
   CUTOFF_ATTEMPTS_SHARE_RESULT("cutoff.LocalCutoff", "hasSameAttempt", 1),

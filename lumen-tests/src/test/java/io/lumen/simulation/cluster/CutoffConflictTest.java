@@ -3,14 +3,18 @@ package io.lumen.simulation.cluster;
 import static io.lumen.simulation.cluster.CutoffScript.KEY;
 import static io.lumen.simulation.cluster.CutoffScript.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.ring.CutoffRequest.Kind;
 import io.lumen.simulation.FrameRule;
+import io.lumen.storage.WriteResult;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -131,6 +135,65 @@ class CutoffConflictTest {
     script.replaceDisk(script.b);
 
     closeAndExpect("loser");
+  }
+
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void keepsARejectedValueIfTheOnlyRejectingHomeDoesNotAnswer() {
+    overwriteRejectedValue();
+    script.blockFetchesTo(script.b);
+
+    closeAndExpect("loser");
+  }
+
+  /** The first write covers the others, and the third one then waits for the second. */
+  @Test
+  void omitsARejectedValueThatItsWriterFollowsWithAHigherVersion() {
+    RecordList records = script.createRecord(KEY, 1, -30, "early");
+    Instant time = Instant.ofEpochSecond(script.time);
+    records.add(toBytes(KEY), 0, 2, time.plusSeconds(1), toBytes("saved"));
+    records.add(toBytes(KEY), 0, 2, time, toBytes("loser"));
+    records.add(toBytes(KEY), 0, 3, time.plusSeconds(2), toBytes("after"));
+
+    assertThat(script.write(script.client, records))
+        .containsExactly(Outcome.SAVED, Outcome.SAVED, Outcome.CONFLICT, Outcome.SAVED);
+    closeAndExpect("early");
+  }
+
+  /** A repair or a write-back has taken the value from A, and C applies it late. */
+  @Test
+  void omitsARejectedValueWhoseCopyFollowsAHigherVersion() {
+    overwriteRejectedValue();
+    RecordList copy = script.createRecord(KEY, 2, 0, "loser");
+    Records.stampArrival(copy.getBuffer(), 0, (int) script.getNow());
+    var batch = new RecordBatch();
+    batch.wrapPrefix(copy.getBuffer(), 0, copy.getByteCount(), 0);
+    var results = new WriteResult[1];
+    var context = script.c.getContext();
+    context.scheduler.execute(() -> context.store.write(batch, false, results));
+    script.runFor(100);
+
+    assertThat(results).containsExactly(WriteResult.SUPERSEDED);
+    closeAndExpect("early");
+  }
+
+  @Test
+  void keepsARejectedValueIfItsWriterHoldsNoHigherVersion() {
+    assertKeepsLoser(
+        Mutation.CUTOFF_TAKES_OVERTAKEN_CONFLICT,
+        this::omitsARejectedValueThatItsWriterFollowsWithAHigherVersion);
+  }
+
+  @Test
+  void keepsARejectedValueIfACopyCountsAsLate() {
+    assertKeepsLoser(
+        Mutation.CUTOFF_TAKES_LATE_COPY, this::omitsARejectedValueWhoseCopyFollowsAHigherVersion);
+  }
+
+  private void assertKeepsLoser(Mutation mutation, Runnable execution) {
+    mutation.applyDuring(
+        () -> assertThatThrownBy(execution::run).isInstanceOf(AssertionError.class));
+    assertThat(script.read()).isEqualTo("loser");
   }
 
   @Test
