@@ -514,8 +514,13 @@ public final class Node implements StatusSource {
   }
 
   @Override
+  public boolean hasRefreshed() {
+    return lifecycle.hasRefreshed();
+  }
+
+  @Override
   public boolean hasStarted() {
-    return isVoting() && !healthChecks.isStarting();
+    return hasRefreshed() && !healthChecks.isStarting();
   }
 
   @Override

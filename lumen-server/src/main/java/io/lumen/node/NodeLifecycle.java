@@ -31,6 +31,9 @@ final class NodeLifecycle {
   private NodePhase phase = NodePhase.AWAITING_RING;
   private @Nullable LocalState publishedState;
 
+  /** Stays true while it serves, although a later ring may start another refresh. */
+  private boolean hasRefreshed;
+
   NodeLifecycle(
       String name,
       NodeContext context,
@@ -52,11 +55,17 @@ final class NodeLifecycle {
     return phase;
   }
 
+  /** Returns whether it serves, and has the other homes' answers for the open cut-offs. */
+  boolean hasRefreshed() {
+    return hasRefreshed;
+  }
+
   /** Takes the transitions that are due, after a change of ring, verification or catch-up. */
   void updatePhase() {
     for (NodePhase next = findNextPhase(); next != phase; next = findNextPhase()) {
       transitionTo(next);
     }
+    hasRefreshed |= phase == NodePhase.SERVING && !cutoffs.isRefreshing();
     publishState();
   }
 
@@ -82,8 +91,7 @@ final class NodeLifecycle {
   }
 
   private NodePhase findPhaseOfVerifiedMember() {
-    // It votes meanwhile, so that no write waits for a cut-off.
-    if (voting.isVotingEverywhere() && (phase == NodePhase.SERVING || !cutoffs.isRefreshing())) {
+    if (voting.isVotingEverywhere()) {
       return NodePhase.SERVING;
     }
     return getCopiedEpoch() == context.currentRing.getEpoch()
@@ -107,6 +115,7 @@ final class NodeLifecycle {
         next,
         context.currentRing.getEpoch());
     phase = next;
+    hasRefreshed = false;
   }
 
   private void publishState() {

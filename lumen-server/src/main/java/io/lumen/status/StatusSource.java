@@ -26,7 +26,10 @@ public interface StatusSource {
   /** Returns whether this node is in the ring and votes on all its partitions. */
   boolean isVoting();
 
-  /** Returns whether this node votes, and has kept up with its co-replicas since it began to. */
+  /** Returns whether this node votes, and has the other homes' answers for the open cut-offs. */
+  boolean hasRefreshed();
+
+  /** Returns whether it has also kept up with its co-replicas since it began to vote. */
   boolean hasStarted();
 
   /** Returns whether this node knows that the cluster has another ring than its own. */
@@ -52,7 +55,7 @@ public interface StatusSource {
 
   /** Returns why {@link #hasStarted} is false, or an empty string if it is true. */
   default String describeStartup() {
-    if (!isVoting()) {
+    if (!hasRefreshed()) {
       return getActivity();
     }
     return hasStarted() ? "" : "waiting until it keeps up with its co-replicas";

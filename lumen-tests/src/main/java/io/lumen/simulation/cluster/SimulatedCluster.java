@@ -321,8 +321,10 @@ public final class SimulatedCluster {
         && active.stream().allMatch(this::isVotingInLatestRing);
   }
 
+  /** A restarted node must also have refreshed the open cut-offs. */
   public boolean isVotingInLatestRing(SimulatedNode node) {
     return node.isVoting()
+        && node.getNode().hasRefreshed()
         && node.getContext().currentRing.getEpoch() == rings.getLatest().getEpoch();
   }
 

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lumen.allocation.RingChanges;
 import io.lumen.client.RecordList;
+import io.lumen.membership.NodeInfo;
+import io.lumen.node.Node;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Cutoff;
@@ -15,10 +17,14 @@ import io.lumen.ring.CutoffRequest.Kind;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
+import io.lumen.status.ClusterHealth;
+import io.lumen.status.StopCheck;
 import io.lumen.storage.StorageConfig;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -421,9 +427,8 @@ class CutoffTrapTest {
     closeAndExpect(script, "");
   }
 
-  /** Expected to fail: passes while this known issue exists. */
   @Test
-  void restartedNodesReportThatTheyDoNotVoteWhileTheySaveWrites() {
+  void restartedNodesVoteDuringTheirRefreshButAreNotReady() {
     var script = new CutoffScript();
     script.createCutoff();
     script.writeKeys(1000, 1, "x".repeat(8000));
@@ -432,7 +437,36 @@ class CutoffTrapTest {
     script.cluster.getNodes().forEach(SimulatedNode::start);
 
     assertThat(script.write(1, 0, "saved")).isEqualTo(Outcome.SAVED);
-    assertThat(script.cluster.getNodes()).noneMatch(node -> node.getNode().isVoting());
+    script.runUntil(
+        () ->
+            script.a.getNode().getMembership().getView().getNodes().stream()
+                    .filter(NodeInfo::voting)
+                    .count()
+                == 3);
+    assertThat(script.cluster.getNodes())
+        .allMatch(node -> node.isVoting() && !node.getNode().isReady())
+        .map(node -> node.getNode().describeStartup())
+        .containsOnly("copying the records of cut-offs");
+    assertThat(isStopSafe(script, script.c)).isFalse();
+
+    script.runUntil(
+        () -> script.cluster.getNodes().stream().allMatch(it -> it.getNode().isReady()));
+    assertThat(isStopSafe(script, script.c)).isTrue();
+  }
+
+  private static boolean isStopSafe(CutoffScript script, SimulatedNode stopped) {
+    Node source = script.a.getNode();
+    var check = new CompletableFuture<StopCheck>();
+    Consumer<ClusterHealth> evaluation =
+        health ->
+            StopCheck.evaluateStop(
+                source, health, Set.of(stopped.getName()), null, check::complete);
+    script
+        .a
+        .getContext()
+        .scheduler
+        .execute(() -> source.getClusterMonitor().surveyHealth(evaluation));
+    return script.cluster.join(check).isSafe();
   }
 
   @Test
