@@ -232,6 +232,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/cutoffs
 
+- [The cut-off checker excused more than the manual](bugs/cutoffs/checker-was-wider-than-the-manual.md): fixed
 - [The closing trusted a restarted home before it had the others' answers](bugs/cutoffs/closing-trusted-a-restarted-home.md): fixed
 - [Late readings imported with `--time-format` missed the open cut-off](bugs/cutoffs/imported-backfill-missed-the-cutoff.md): fixed
 - [A write was acknowledged as `SUPERSEDED`, but no quorum had taken it for the cut-off](bugs/cutoffs/inferred-outcome-missed-the-cutoff.md): fixed
@@ -239,7 +240,8 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A late value could replace the saved one in a cut-off after a crash](bugs/cutoffs/late-value-survived-a-crash.md): fixed
 - [A cut-off kept the losing value of a version](bugs/cutoffs/losing-value-entered-the-cutoff.md): fixed
 - [One node that was short of memory failed the daily cut-off](bugs/cutoffs/one-short-home-failed-the-daily-cutoff.md): fixed
-- [A node that refreshes an open cut-off reports that it does not vote](bugs/cutoffs/refreshing-node-reports-no-vote.md): open
+- [A node that refreshes an open cut-off reports that it does not vote](bugs/cutoffs/refreshing-node-reports-no-vote.md): fixed
+- [A value that got `CONFLICT` entered a cut-off as a late reading](bugs/cutoffs/rejected-value-arrives-late.md): fixed
 - [A change of the schedule could lose the day's cut-off](bugs/cutoffs/rescheduling-lost-the-daily-cutoff.md): fixed
 - [A batch of deletes or smaller values failed an open cut-off](bugs/cutoffs/shrinking-writes-failed-a-cutoff.md): fixed
 - [A cut-off broke a tie without the deciding vote](bugs/cutoffs/tie-lacked-the-deciding-vote.md): fixed

@@ -349,6 +349,10 @@ public final class RecordStore implements AutoCloseable {
     applier.setHook(hook);
   }
 
+  public @Nullable ApplyHook getApplyHook() {
+    return applier.getHook();
+  }
+
   /** Refuses further records of the batch of the latest call of {@link #admit}. */
   public void refuseAdmitted(BitSet indexes) {
     admission.refuseRecords(indexes);

@@ -73,6 +73,10 @@ public final class AvailabilityChecker implements NodeListener {
     health = new NodeHealth(cluster);
   }
 
+  NodeHealth getHealth() {
+    return health;
+  }
+
   /** Checks all later failures. */
   void start() {
     isStarted = true;

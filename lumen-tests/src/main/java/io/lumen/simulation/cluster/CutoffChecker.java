@@ -1,56 +1,63 @@
 package io.lumen.simulation.cluster;
 
 import io.lumen.client.RecordList;
-import io.lumen.protocol.Frame;
-import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyVersion;
-import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Cutoff;
+import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
-import io.lumen.storage.LookupVisitor;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Checks C1 to C4 for the cut-offs of the rings that nodes adopt, and for what is read of them. */
+/**
+ * Checks C1 to C4 for the cut-offs of the rings that nodes adopt, and for what is read of them. Its
+ * exceptions are those of docs/known-issues.md, and of "Failures" in docs/operations/billing.md.
+ */
 final class CutoffChecker implements NodeListener {
+  private static final Pattern LACKING_PARTITION = Pattern.compile("two homes of partition (\\d+)");
+  private static final Pattern UNDECIDED_PARTITION = Pattern.compile("version in partition (\\d+)");
+
   /** {@code time} is 0 for a key without a version. */
   private record Answer(Optional<Version> version, long time) {}
 
-  private record SentValue(ByteBuffer key, KeyVersion version, long valueHash) {
-    static SentValue fromRecord(ByteBuffer buffer, int offset) {
-      return new SentValue(
-          ByteBuffer.wrap(Records.copyKey(buffer, offset)),
-          KeyVersion.fromRecord(buffer, offset),
-          Records.getValueHash(buffer, offset));
-    }
-  }
+  private record VersionOfKey(ByteBuffer key, KeyVersion version) {}
+
+  /** A written value, and the bounds of the time with which a home can store it. */
+  private record SentValue(VersionOfKey version, ByteBuffer value, long minTime, long maxTime) {}
 
   /** What is known of the cut-off of one time. */
   private static final class History {
+    long listingNanos = Long.MAX_VALUE;
     long closingStartNanos = Long.MAX_VALUE;
     boolean wasClosed;
-    boolean hasAbstention;
+    boolean hasFailed;
+    final Set<Long> abstainingDiskIds = new HashSet<>();
+
+    /** Those that a fault may have kept from answering during the closing. */
+    final Set<Long> impairedDiskIds = new HashSet<>();
+
     final Map<Meter, Answer> answers = new HashMap<>();
   }
 
   private final SimulatedCluster cluster;
   private final Map<Long, History> historiesByTime = new HashMap<>();
   private final Map<SimulatedNode, Ring> checkedRings = new HashMap<>();
-
-  /** Those that have replaced another value, or reached a home after a higher version. */
-  private final Set<SentValue> validValues = new HashSet<>();
-
-  /** The disks that held another value when a value reached them. */
-  private final Map<SentValue, Set<Long>> rejectingDiskIds = new HashMap<>();
+  private final CutoffValues values = new CutoffValues(historiesByTime.keySet());
+  private final List<SentValue> untrackedValues = new ArrayList<>();
 
   CutoffChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -63,60 +70,36 @@ final class CutoffChecker implements NodeListener {
   @Override
   @SuppressWarnings("ReferenceEquality") // Rings are immutable, and each instance is checked once.
   public void onTask(SimulatedNode node) {
+    boolean hasNewHook = values.observeHook(node);
     Ring ring = node.getRing();
-    if (ring != null && checkedRings.put(node, ring) != ring) {
-      ring.getCutoffs().cutoffs().forEach(cutoff -> checkEntry(ring, cutoff));
+    if (ring != null && (checkedRings.put(node, ring) != ring || hasNewHook)) {
+      recordAbstentions(node);
+      ring.getCutoffs().cutoffs().forEach(cutoff -> checkEntry(node, cutoff));
     }
   }
 
-  @Override
-  public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
-    if (request.type() == FrameType.FETCH_CUTOFF || request.type() == FrameType.GET_CUTOFF_REPORT) {
-      node.getNode().getCutoffs().measureUsage().stream()
-          .filter(usage -> !usage.abstentionCause().isEmpty())
-          .forEach(usage -> getHistory(usage.cutoff().time()).hasAbstention = true);
-    } else if (request.type().isReplication()) {
-      recordSentValues(node, request);
-    }
+  private void recordAbstentions(SimulatedNode node) {
+    node.getNode().getCutoffs().measureUsage().stream()
+        .filter(usage -> !usage.abstentionCause().isEmpty())
+        .forEach(
+            usage -> getHistory(usage.cutoff().time()).abstainingDiskIds.add(node.getDiskId()));
   }
 
-  private void recordSentValues(SimulatedNode node, Frame request) {
-    RecordBatch batch = new RecordBatch().wrapRecords(request.body());
-    ByteBuffer buffer = batch.getBuffer();
-    LookupVisitor visitor =
-        (index, stored, storedOffset, _) -> {
-          if (stored == null) {
-            return;
-          }
-          int offset = batch.getOffset(index);
-          int order = Records.compareIgnoringValues(stored, storedOffset, buffer, offset);
-          if (order > 0
-              || (order == 0 && followsHigherVersion(batch, index))
-              || request.type() == FrameType.REPLACE_VALUES) {
-            validValues.add(SentValue.fromRecord(buffer, offset));
-          } else if (order == 0 && !Records.isDuplicate(stored, storedOffset, buffer, offset)) {
-            rejectingDiskIds
-                .computeIfAbsent(SentValue.fromRecord(buffer, offset), _ -> new HashSet<>())
-                .add(node.getDiskId());
-          }
-        };
-    node.getContext().store.lookUpInBackground(batch, visitor);
+  /** Call it before {@code record} is sent. The homes' clocks or an import decide its time. */
+  void recordUntrackedWrite(RecordList record) {
+    long restoredTime = Records.getReceiveTime(record.getBuffer(), record.getOffset(0));
+    long now = cluster.getEarliestUnixMillis() / 1000;
+    untrackedValues.add(
+        new SentValue(
+            new VersionOfKey(ByteBuffer.wrap(record.getKey(0)), record.getVersion(0)),
+            ByteBuffer.wrap(record.getValue(0)),
+            restoredTime == 0 ? now : Math.min(now, restoredTime),
+            restoredTime == 0 ? Long.MAX_VALUE : restoredTime));
   }
 
-  /** A home applies a batch in order, so an earlier record may have replaced the stored one. */
-  private static boolean followsHigherVersion(RecordBatch batch, int index) {
-    ByteBuffer buffer = batch.getBuffer();
-    int offset = batch.getOffset(index);
-    return IntStream.range(0, index)
-        .map(batch::getOffset)
-        .anyMatch(
-            earlier ->
-                Records.haveSameKey(buffer, earlier, buffer, offset)
-                    && Records.compareIgnoringValues(buffer, earlier, buffer, offset) > 0);
-  }
-
-  private void checkEntry(Ring ring, Cutoff cutoff) {
+  private void checkEntry(SimulatedNode node, Cutoff cutoff) {
     History history = getHistory(cutoff.time());
+    history.listingNanos = Math.min(history.listingNanos, cluster.getSimulation().getNanos());
     switch (cutoff.storedState()) {
       case CLOSING -> {
         Invariant.C1.check(
@@ -125,33 +108,138 @@ final class CutoffChecker implements NodeListener {
             cutoff);
         history.closingStartNanos =
             Math.min(history.closingStartNanos, cluster.getSimulation().getNanos());
+        values.inspectLiveRecords(node, cutoff.time());
       }
-      case CLOSED -> history.wasClosed = true;
-      case FAILED ->
-          Invariant.C4.check(
-              !ring.getMetadata().forcedEpochs().isEmpty()
-                  || (!history.wasClosed
-                      && (history.hasAbstention
-                          || cutoff.failure().contains("does not fit")
-                          || hasFailedByConflict(cutoff))),
-              "%s has failed without a recovery, an abstention, a conflict or a lack of capacity",
-              cutoff);
+      case CLOSED -> {
+        if (!history.wasClosed) {
+          history.wasClosed = true;
+          cluster.getRunningNodes().forEach(it -> values.inspectLiveRecords(it, cutoff.time()));
+          cluster.getRings().getLatest().getMembers().stream()
+              .filter(member -> isImpairedSince(member, history.closingStartNanos))
+              .forEach(member -> history.impairedDiskIds.add(member.diskId()));
+        }
+      }
+      case FAILED -> {
+        Invariant.C4.check(
+            history.hasFailed || isFailureAllowed(cutoff, history),
+            "%s has failed, but its cause has not occurred",
+            cutoff);
+        history.hasFailed = true;
+      }
       default -> {}
     }
   }
 
-  private boolean hasFailedByConflict(Cutoff cutoff) {
-    return cluster.getMeters().getAll().stream()
-        .filter(
-            meter -> cutoff.failure().contains("one version in partition " + meter.partition + ","))
-        .flatMap(meter -> meter.versions.stream())
-        .anyMatch(it -> it.minTime <= cutoff.time() && mayHaveLaterValue(it, cutoff.time()));
+  private boolean isImpairedSince(Member member, long sinceNanos) {
+    SimulatedNode node = cluster.getNode(member);
+    NodeHealth health = cluster.getAvailability().getHealth();
+    return !health.isHealthySince(node, sinceNanos)
+        || !health.isVotingSince(node, sinceNanos)
+        || cluster.getRunningNodes().stream()
+            .filter(peer -> !peer.equals(node))
+            .anyMatch(
+                peer ->
+                    !cluster
+                        .getNetwork()
+                        .isHealthySince(peer.getAddress(), node.getAddress(), sinceNanos));
   }
 
-  /** Returns whether another value of {@code version} may have a time after {@code time}. */
-  private static boolean mayHaveLaterValue(Version version, long time) {
-    return version.meter.findVersions(version.keyVersion).stream()
-        .anyMatch(it -> !it.equals(version) && (!it.hasWriterTime || it.foreignReceiveTime > time));
+  /** Returns whether the cause that {@code cutoff} names has occurred, at the homes it concerns. */
+  private boolean isFailureAllowed(Cutoff cutoff, History history) {
+    String cause = cutoff.failure();
+    if (cause.contains("'lumen recover' ran") || cause.contains("no home has its records")) {
+      return hasRecoveredSince(cutoff.createdEpoch());
+    } else if (history.wasClosed) {
+      return false;
+    }
+    List<Integer> lackingPartitions = parsePartitions(LACKING_PARTITION, cause);
+    List<Integer> undecidedPartitions = parsePartitions(UNDECIDED_PARTITION, cause);
+    if (lackingPartitions.isEmpty() && undecidedPartitions.isEmpty()) {
+      return cause.contains("does not fit");
+    }
+    return lackingPartitions.stream().allMatch(it -> lacksTwoHomes(cutoff, it))
+        && undecidedPartitions.stream().allMatch(it -> mayBeUndecided(cutoff, it));
+  }
+
+  private static List<Integer> parsePartitions(Pattern pattern, String cause) {
+    return pattern.matcher(cause).results().map(it -> Integer.parseInt(it.group(1))).toList();
+  }
+
+  /** A new home has no answers if one source abstains, and another is lost or DOWN. */
+  private boolean lacksTwoHomes(Cutoff cutoff, int partition) {
+    History history = getHistory(cutoff.time());
+    List<Long> diskIds = findHomeDiskIds(cutoff.createdEpoch(), partition);
+    List<Long> voterDiskIds = diskIds.stream().filter(it -> !hasAbstained(it, history)).toList();
+    int abstentionCount = diskIds.size() - voterDiskIds.size();
+    return abstentionCount >= ReplicaSet.QUORUM_SIZE
+        || (abstentionCount == 1
+            && diskIds.size() > Ring.RACK_COUNT
+            && voterDiskIds.stream().anyMatch(it -> wasDownOrLost(it, history.listingNanos)));
+  }
+
+  private boolean mayBeUndecided(Cutoff cutoff, int partition) {
+    History history = getHistory(cutoff.time());
+    boolean hasAbstention =
+        findHomeDiskIds(cutoff.createdEpoch(), partition).stream()
+            .anyMatch(it -> hasAbstained(it, history));
+    return hasConflict(partition, cutoff.time(), !hasAbstention);
+  }
+
+  private boolean hasRecoveredSince(int epoch) {
+    return cluster.getRings().getRingsFrom(epoch).stream()
+        .anyMatch(
+            ring ->
+                ring.getKind() == Ring.Kind.RECOVERY
+                    || ring.getMetadata().forcedEpochs().stream()
+                        .anyMatch(it -> it.epoch() > epoch));
+  }
+
+  private List<Long> findHomeDiskIds(int epoch, int partition) {
+    return cluster.getRings().getRingsFrom(epoch).stream()
+        .flatMap(ring -> ring.getReplicaSet(partition).homes().stream())
+        .map(Member::diskId)
+        .distinct()
+        .toList();
+  }
+
+  private static boolean hasAbstained(long diskId, History history) {
+    return history.abstainingDiskIds.contains(diskId);
+  }
+
+  /**
+   * Returns whether a version in {@code partition} has two values, one of them not after {@code
+   * time}. With {@code requiresBothSides}, the other one must be after it.
+   */
+  private boolean hasConflict(int partition, long time, boolean requiresBothSides) {
+    Stream<SentValue> trackedValues =
+        cluster.getMeters().getAll().stream()
+            .flatMap(meter -> meter.versions.stream())
+            .filter(Version::mayExist)
+            .map(CutoffChecker::toSentValue);
+    Collection<List<SentValue>> groups =
+        Stream.concat(trackedValues, untrackedValues.stream())
+            .filter(it -> Partitions.compute(it.version().key().array()) == partition)
+            .collect(Collectors.groupingBy(SentValue::version))
+            .values();
+    for (List<SentValue> group : groups) {
+      for (SentValue early : group) {
+        if (early.minTime() <= time
+            && group.stream()
+                .filter(other -> !other.value().equals(early.value()))
+                .anyMatch(other -> !requiresBothSides || other.maxTime() > time)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static SentValue toSentValue(Version version) {
+    return new SentValue(
+        new VersionOfKey(ByteBuffer.wrap(version.meter.key), version.keyVersion),
+        ByteBuffer.wrap(version.value),
+        version.minTime,
+        version.foreignReceiveTime == 0 ? Long.MAX_VALUE : version.foreignReceiveTime);
   }
 
   /** Checks a record that a read or a scan of the cut-off has returned for {@code meter}. */
@@ -172,30 +260,55 @@ final class CutoffChecker implements NodeListener {
         version,
         Math.max(records.getReceiveTime(index), version.minTime));
     checkAnswer(time, meter, new Answer(Optional.of(version), records.getReceiveTime(index)));
-    SentValue value = SentValue.fromRecord(records.getBuffer(), records.getOffset(index));
-    if (!validValues.contains(value)) {
-      checkWinningValue(time, version, rejectingDiskIds.getOrDefault(value, Set.of()).size());
+    CutoffValues.Homes homes = values.getHomes(time, records.getBuffer(), records.getOffset(index));
+    for (Version other : meter.findVersions(version.keyVersion)) {
+      Invariant.C1.check(
+          other.equals(version)
+              || other.savedNanos >= getHistory(time).closingStartNanos
+              || mayKeepLosingValue(time, other, homes),
+          "the cut-off at %d has a value of %s that lost to a SAVED one: holderCount=%d, rejectionCount=%d, wasLate=%b",
+          time,
+          version,
+          homes.holderDiskIds.size(),
+          homes.rejectingDiskIds.size(),
+          homes.wasLate);
     }
   }
 
-  /**
-   * A value that timed out may still count as a late write, once a higher version is stored. No
-   * fault excuses one that two homes have rejected for a value after the cut-off's time.
-   */
-  private void checkWinningValue(long time, Version answer, int rejectionCount) {
-    if (!answer.hasConflictOutcome && answer.meter.getLastVersion().isAbove(answer.keyVersion)) {
-      return;
+  /** {@code homes} describes the value that the cut-off has instead of {@code saved}. */
+  private boolean mayKeepLosingValue(long time, Version saved, CutoffValues.Homes homes) {
+    SavedValueChecker.FirstWrite first = cluster.getSavedValues().getFirstWrite(saved);
+    List<Long> diskIds = findHomeDiskIds(first.ring().getEpoch(), saved.meter.partition);
+    boolean hasTwoHolders = homes.holderDiskIds.size() >= ReplicaSet.QUORUM_SIZE;
+    boolean mayBeReplaced =
+        first.ring().getFeatureLevel() < Versions.GENERATION_LEVEL
+            || diskIds.stream().anyMatch(it -> wasDownOrLost(it, first.nanos()));
+    if ((hasTwoHolders && homes.wasLate)
+        || (mayBeReplaced && (hasTwoHolders || saved.minTime <= time))) {
+      return true;
+    } else if (toSentValue(saved).maxTime() <= time) {
+      return false;
+    } else if (homes.rejectingDiskIds.isEmpty()) {
+      return saved.meter.getLastVersion().isAbove(saved.keyVersion);
     }
-    for (Version other : answer.meter.findVersions(answer.keyVersion)) {
-      Invariant.C1.check(
-          other.equals(answer)
-              || other.savedNanos >= getHistory(time).closingStartNanos
-              || ((other.minTime <= time || rejectionCount < ReplicaSet.QUORUM_SIZE)
-                  && cluster.getSavedValues().mayBeReplaced(other)),
-          "the cut-off at %d has a value of %s that lost to a SAVED one",
-          time,
-          answer);
-    }
+    // The other homes take over the rejections of one that leaves.
+    ReplicaSet set = cluster.getRings().getLatest().getReplicaSet(saved.meter.partition);
+    boolean mayLackAnyPage = diskIds.stream().anyMatch(it -> mayLackPage(it, time, first.nanos()));
+    return homes.rejectingDiskIds.stream()
+        .allMatch(
+            it -> set.findHome(it) < 0 ? mayLackAnyPage : mayLackPage(it, time, first.nanos()));
+  }
+
+  private boolean mayLackPage(long diskId, long time, long sinceNanos) {
+    History history = getHistory(time);
+    return wasDownOrLost(diskId, sinceNanos)
+        || hasAbstained(diskId, history)
+        || history.impairedDiskIds.contains(diskId);
+  }
+
+  private boolean wasDownOrLost(long diskId, long sinceNanos) {
+    return cluster.getSavedValues().wasDownSince(diskId, sinceNanos)
+        || cluster.getDurability().wasLost(diskId);
   }
 
   void checkAbsence(long time, Meter meter) {

@@ -70,6 +70,11 @@ final class CutoffTraffic {
     workload.addTraffic(MILLISECONDS.toNanos(200), this::sendRequest);
   }
 
+  /** Call it before another load sends {@code record}, whose key is no {@link Meter}. */
+  void recordUntrackedWrite(RecordList record) {
+    checker.recordUntrackedWrite(record);
+  }
+
   private long getNow() {
     return MILLISECONDS.toSeconds(cluster.getSimulation().getUnixMillis());
   }

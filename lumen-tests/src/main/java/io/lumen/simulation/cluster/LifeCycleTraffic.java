@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Runs the fault test's {@link LifeCycleLoad} in a simulation, and checks its history. */
@@ -55,7 +56,7 @@ final class LifeCycleTraffic {
   }
 
   /** Sends bursts of overlapping requests through the workload's gateways, until it stops. */
-  void start(Workload workload) {
+  void start(Workload workload, Consumer<RecordList> writeListener) {
     Gateway shortTimeoutClient = cluster.startUnlistedClient(SHORT_TIMEOUT_CONFIG);
     workload.repeatUntilStopped(MEAN_HOLD_GAP_NANOS, () -> delayWrites(shortTimeoutClient));
     workload.repeatUntilStopped(
@@ -68,7 +69,7 @@ final class LifeCycleTraffic {
                 .thread()
                 .schedule(
                     random.nextLong(BURST_NANOS),
-                    () -> load.sendRequest(new RouterTarget(gateway.router())));
+                    () -> load.sendRequest(new RouterTarget(gateway.router(), writeListener)));
           }
         });
   }

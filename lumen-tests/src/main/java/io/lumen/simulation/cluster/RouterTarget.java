@@ -11,14 +11,21 @@ import io.lumen.routing.Router;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Sends a {@link LifeCycleLoad} through a router. Call it on the router's thread. */
-record RouterTarget(Router router) implements LifeCycleLoad.Target {
+record RouterTarget(Router router, Consumer<RecordList> writeListener)
+    implements LifeCycleLoad.Target {
   /** Small enough that homes cut their lists. */
   private static final int PAGE_KEYS = 2;
 
+  RouterTarget(Router router) {
+    this(router, _ -> {});
+  }
+
   @Override
   public CompletableFuture<Outcome> writeRecord(RecordList record) {
+    writeListener.accept(record);
     return router.write(record, new Outcome[1], true).thenApply(outcomes -> outcomes[0]);
   }
 

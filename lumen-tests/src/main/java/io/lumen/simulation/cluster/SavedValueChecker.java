@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SavedValueChecker implements NodeListener {
   /** The time and the latest ring at the first attempt to write any value of a version. */
-  private record FirstWrite(long nanos, Ring ring) {}
+  record FirstWrite(long nanos, Ring ring) {}
 
   private record MeterVersion(Meter meter, KeyVersion version) {}
 
@@ -77,8 +77,7 @@ final class SavedValueChecker implements NodeListener {
 
   /** Returns whether a fault since the first write of its version lets another value win. */
   boolean mayBeReplaced(Version saved) {
-    FirstWrite first =
-        requireNonNull(firstWrites.get(new MeterVersion(saved.meter, saved.keyVersion)));
+    FirstWrite first = getFirstWrite(saved);
     ReplicaSet set = cluster.getRings().getLatest().getReplicaSet(saved.meter.partition);
     return first.ring().getFeatureLevel() < Versions.GENERATION_LEVEL
         || set.isMoving()
@@ -88,7 +87,11 @@ final class SavedValueChecker implements NodeListener {
             .anyMatch(it -> wasDownSince(it, first.nanos()) || cluster.getDurability().wasLost(it));
   }
 
-  private boolean wasDownSince(long diskId, long nanos) {
+  FirstWrite getFirstWrite(Version version) {
+    return requireNonNull(firstWrites.get(new MeterVersion(version.meter, version.keyVersion)));
+  }
+
+  boolean wasDownSince(long diskId, long nanos) {
     return downNanosByDiskId.getOrDefault(diskId, Long.MIN_VALUE) >= nanos
         || checkedViews.values().stream()
             .map(view -> view.find(diskId))

@@ -203,7 +203,10 @@ public final class SeedRun {
         simulation.getSeed() % LIFE_CYCLE_SEED_INTERVAL == 1
             ? Optional.of(new LifeCycleTraffic(cluster))
             : Optional.empty();
-    lifeCycle.ifPresent(traffic -> traffic.start(workload));
+    lifeCycle.ifPresent(
+        traffic ->
+            traffic.start(
+                workload, record -> cutoffs.ifPresent(it -> it.recordUntrackedWrite(record))));
     if (simulation.getSeed() % OUTAGE_SEED_INTERVAL == 3) {
       new OutageTraffic(cluster, workload, counters).start();
     }
