@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.lumen.cli.CommandResult;
 import io.lumen.client.AdminClient;
 import io.lumen.client.CutoffInfo;
 import io.lumen.client.CutoffView;
@@ -46,6 +47,7 @@ import org.junit.jupiter.api.Test;
 class CutoffIT extends ClusterTestBase {
   private static final int METER_COUNT = 20_000;
   private static final int BATCH_SIZE = 200;
+  private static final int MIN_LEAD_SECONDS = 15;
   private static final Set<Outcome> ACKNOWLEDGED = Set.of(Outcome.SAVED, Outcome.SUPERSEDED);
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -60,8 +62,7 @@ class CutoffIT extends ClusterTestBase {
   void isExactAfterAKillAReplacedDiskAndACrashOfAllNodes() throws Exception {
     startCluster(3);
     AdminClient admin = closeAfterTest(new AdminClient(cluster.getClientOptions()));
-    Instant time = Instant.now().plusSeconds(18).truncatedTo(ChronoUnit.SECONDS);
-    runCommand("cutoff", "create", "--at", time).assertSuccess();
+    Instant time = createCutoff();
     CutoffView cutoff = client.getCutoff(time);
     closeAfterTest(() -> isWriting.set(false));
     CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> writeReadings(time));
@@ -102,6 +103,24 @@ class CutoffIT extends ClusterTestBase {
     startAndWait();
     followGuide(time);
     runCommand("get", "--cutoff", time, "meter-0").assertFailure("there is no cut-off");
+  }
+
+  /** Returns its time. If the command took too long for that time, the lead doubles. */
+  private Instant createCutoff() {
+    for (Duration lead = Duration.ofSeconds(18); ; lead = lead.multipliedBy(2)) {
+      Instant time = Instant.now().plus(lead).truncatedTo(ChronoUnit.SECONDS);
+      CommandResult result = runCommand("cutoff", "create", "--at", time);
+      boolean isRefusedAsLate =
+          result.errors().contains("must be at least 15 s ahead")
+              || result.errors().contains("could not list the cut-off in time");
+      // Such a refusal is correct only if less than the minimum lead remains.
+      if (!isRefusedAsLate
+          || Instant.now().plusSeconds(MIN_LEAD_SECONDS).isBefore(time)
+          || lead.compareTo(TIMEOUT) > 0) {
+        result.assertSuccess();
+        return time;
+      }
+    }
   }
 
   private void importLateReading(Instant time) throws IOException {
