@@ -52,6 +52,7 @@ final class Dispatcher {
   private @Nullable String refusalReason;
   private long lastFlushNanos;
   private boolean isTickScheduled;
+  private boolean hasOpenedRelayLinks;
 
   Dispatcher(RouterEnvironment environment, RouterConfig config) {
     this.environment = environment;
@@ -342,5 +343,23 @@ final class Dispatcher {
           homes.getAllMask(), 2 * HomeGroup.REPORT_INTERVAL_NANOS, scheduler.getNanos());
     }
     relays.openColumnLinks();
+    openLinksOfIdleClient();
+  }
+
+  /**
+   * Connects a TLS client that has sent nothing to its relays, once. Its first records need those
+   * links, and the handshakes of many new clients would take most of their timeout.
+   */
+  private void openLinksOfIdleClient() {
+    int clientCount = environment.directory().getMaxClientCount();
+    if (!hasOpenedRelayLinks
+        && clientCount >= queueEnvironment.config().minDeferralClientCount()
+        && updateRing()
+        && paths.hasRelays()) {
+      hasOpenedRelayLinks = true;
+      if (listSets().isEmpty()) {
+        relays.openRelayLinks(Objects.requireNonNull(ring), rackOffset);
+      }
+    }
   }
 }

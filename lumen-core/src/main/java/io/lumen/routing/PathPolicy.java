@@ -171,9 +171,7 @@ final class PathPolicy {
     remote.forEach(usage -> usage.path = Path.DIRECT);
     remote.removeIf(usage -> usage.replicaSet.findHome(localDiskId) >= 0);
     remote.sort(Comparator.comparingLong(usage -> -usage.recordCount));
-    boolean hasRelays =
-        usages.length >= config.minRelaySetCount()
-            && clientCount.getAsInt() >= config.minRelayClientCount();
+    boolean hasRelays = hasRelays();
     boolean isNew =
         sampleCount < MIN_SAMPLE_COUNT
             && (hasRelays || Ring.RACK_COUNT * usages.length > config.maxDirectLinks());
@@ -189,6 +187,12 @@ final class PathPolicy {
             && (isNew
                 || (isSparse() && usedCount - directCount > RelayGrid.computeWidth(usages.length)));
     others.forEach(usage -> usage.path = isRelayed ? Path.RELAYED : Path.FORWARDED);
+  }
+
+  /** Returns whether the cluster has enough replica sets and clients for relays. */
+  boolean hasRelays() {
+    return usages.length >= config.minRelaySetCount()
+        && clientCount.getAsInt() >= config.minRelayClientCount();
   }
 
   private boolean isSparse() {

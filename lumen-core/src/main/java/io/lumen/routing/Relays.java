@@ -60,6 +60,13 @@ final class Relays {
     columnPeers.forEach(peer -> links.openLink(peer.diskId()));
   }
 
+  /** Connects to the home with {@code homeIndex} of each relay set of {@code ring}. */
+  void openRelayLinks(Ring ring, int homeIndex) {
+    Arrays.stream(relaySets)
+        .distinct()
+        .forEach(it -> links.openLink(ring.getReplicaSets().get(it).homes().get(homeIndex).diskId()));
+  }
+
   /** Returns whether records that this relay set has not answered may go to their own homes. */
   boolean tryBypass(int relaySetIndex, long nowNanos) {
     bypassNanos.values().removeIf(nanos -> nowNanos - nanos >= BYPASS_LIFETIME_NANOS);

@@ -94,6 +94,18 @@ class ManyClientsLinksTest {
     assertThat(countConnections(clients)).allMatch(count -> count <= 5 + 1);
   }
 
+  @Test
+  void idleClientsOpenTheLinksThatTheirFirstRecordsNeed() {
+    var cluster = new SimulatedCluster(1, RELAYING_NODE_COUNT, ClusterSettings.DEFAULT);
+    List<Gateway> clients = addClients(cluster, CLIENT_COUNT);
+    cluster.getSimulation().runFor(SECONDS.toNanos(1));
+    List<Integer> idleCounts = countConnections(clients);
+
+    writeKeys(cluster, clients, 40);
+
+    assertThat(idleCounts).allMatch(count -> count >= 5).isEqualTo(countConnections(clients));
+  }
+
   /** Adds clients that arrive together, so that the nodes have a backlog of handshakes. */
   private static List<Gateway> addClients(SimulatedCluster cluster, int clientCount) {
     return addClients(cluster, clientCount, clientCount);
