@@ -58,8 +58,8 @@ final class WarmUp {
   }
 
   /**
-   * Initializes the classes of the request path. The JVM then compiles their methods that the AOT
-   * cache lists as hot, which costs far less CPU and memory than a {@link ScratchCluster}.
+   * Initializes the classes of the request path. With {@code -XX:+AOTCompileEagerly}, the JVM then
+   * compiles their methods that the AOT cache lists, in less memory than a {@link ScratchCluster}.
    */
   static void initializeRequestClasses() throws IOException {
     for (Class<?> member : List.of(Router.class, NodeProcess.class)) {
