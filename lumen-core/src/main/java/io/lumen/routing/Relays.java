@@ -64,7 +64,8 @@ final class Relays {
   void openRelayLinks(Ring ring, int homeIndex) {
     Arrays.stream(relaySets)
         .distinct()
-        .forEach(it -> links.openLink(ring.getReplicaSets().get(it).homes().get(homeIndex).diskId()));
+        .forEach(
+            it -> links.openLink(ring.getReplicaSets().get(it).homes().get(homeIndex).diskId()));
   }
 
   /** Returns whether records that this relay set has not answered may go to their own homes. */
