@@ -86,6 +86,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Requests that failed while a link opened](decisions/simultaneous-connect.md): current
 - [Slot maps for Redis cluster clients](decisions/slot-maps.md): current
 - [Finding a node that is neither dead nor busy](decisions/slow-state.md): current
+- [The cold start of many small nodes](decisions/small-nodes-cold-start.md): current
 - [Large requests in the small profile](decisions/small-profile-requests.md): current
 - [Cleaning without bursts](decisions/storage-cleaning.md): current
 - [Storage engine: a table in memory over a recycled log](decisions/storage-engine.md): current
