@@ -215,7 +215,6 @@ final class PeerSession implements ConnectionHandler, ParallelHandler {
       }
       remote = hello;
       call.caller().setDiskId(hello.diskId());
-      call.caller().setSupportedFeatureLevel(hello.versions().supportedFeatureLevel());
       if (isNode) {
         // Finishing other coordinators' writes comes before admitting more from clients.
         call.connection().prioritize();

@@ -7,7 +7,6 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.TrafficClass;
-import io.lumen.protocol.Versions;
 import java.nio.ByteBuffer;
 import java.util.Map;
 
@@ -31,7 +30,6 @@ public final class Caller {
   long awaitedWriteNanos;
 
   private FrameAudit audit = FrameAudit.createUnlogged();
-  private int supportedFeatureLevel = Versions.CURRENT.supportedFeatureLevel();
 
   public Caller(NodeContext context, PeerLinks links, Connection connection) {
     this.context = context;
@@ -66,15 +64,6 @@ public final class Caller {
 
   public void setAudit(FrameAudit audit) {
     this.audit = audit;
-  }
-
-  /** Returns the feature level in the caller's handshake. */
-  public int getSupportedFeatureLevel() {
-    return supportedFeatureLevel;
-  }
-
-  public void setSupportedFeatureLevel(int featureLevel) {
-    supportedFeatureLevel = featureLevel;
   }
 
   /**
