@@ -47,6 +47,7 @@ public enum Mutation {
   EARLIER_VALUE_WINS("protocol.ConflictRule", "requiresMajority", 0),
   CONFLICT_WAITS_FOR_DOWN_HOME("peer.GossipDirectory", "isDown", 0),
   NO_WRITE_BACK_AFTER_RECOVERY("topology.RecordWriteBack", "prepareAdoption", null),
+  JOIN_BEFORE_WRITE_BACK("topology.RingLearner", "delaysJoin", 0),
   NO_GENERATION_LIMIT("storage.RecordApplier", "exceedsGenerationLimit", 0),
   GENERATIONS_BELOW_FEATURE_LEVEL("routing.RecordLifeCycle", "lacksGenerationLevel", 0),
   WRITE_PASSES_OTHER_GENERATION("routing.WriteChain$OpenWrites", "hasOtherGeneration", 0),

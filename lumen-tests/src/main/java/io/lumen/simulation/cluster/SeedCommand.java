@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     description = "Runs seeded cluster simulations, and exits with 1 if any breaks an invariant.")
 public final class SeedCommand implements Callable<Integer> {
-  private static final int PROGRESS_INTERVAL = 500;
+  private static final int PROGRESS_INTERVAL = 100;
 
   @Option(names = "--first", description = "The first seed.")
   private long firstSeed = 1;

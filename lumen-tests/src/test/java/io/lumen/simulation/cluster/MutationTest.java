@@ -156,6 +156,19 @@ class MutationTest {
   }
 
   @Test
+  void scriptDetectsJoinBeforeWriteBack() {
+    ThrowingCallable execution =
+        () ->
+            new MissedRecoveryTest()
+                .directoryRejoinsOnlyAfterItHasWrittenBack(MissedRecoveryTest.Kind.EVICTED);
+
+    Throwable failure =
+        Mutation.JOIN_BEFORE_WRITE_BACK.applyDuring(() -> catchThrowable(execution));
+
+    assertThat(failure).hasMessageContaining("Member[");
+  }
+
+  @Test
   void scriptDetectsQuorumOfAnyHalfOfAcceptors() {
     assertViolation(
         Invariant.SINGLE_RING,
