@@ -13,11 +13,13 @@ public class SaturationDetector {
   /** The bucket fills while the loop is busy for over 5/6 of the time. */
   private static final int DRAIN_FACTOR = 5;
 
-  /** Requests have waited for about this long when the workers start. */
-  private static final long THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+  /**
+   * The loop has been busy for this long when the workers start. It handles shorter bursts alone.
+   */
+  private static final long THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The part above the threshold spans the gaps in the input of senders that wait for a commit. */
-  private static final long CAPACITY_NANOS = 4 * THRESHOLD_NANOS;
+  private static final long CAPACITY_NANOS = THRESHOLD_NANOS + TimeUnit.MILLISECONDS.toNanos(18);
 
   /** Below this, the machine or the cgroup has no CPU time left for workers. */
   private static final double MIN_CPU_SHARE = 0.7;

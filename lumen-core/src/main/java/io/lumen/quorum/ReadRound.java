@@ -110,6 +110,11 @@ public final class ReadRound extends Round {
     return super.canSucceed() && (getAwaitedMask() & ~homes.getVotingMask()) == 0;
   }
 
+  /** Returns whether the homes have differed on the newest version of a key. */
+  public boolean hasFoundStaleHome() {
+    return newestVersions != null;
+  }
+
   private int getAwaitedMask() {
     return policy.isResolving() ? getPendingMask() & ReplicaSet.OLD_HOME_MASK : 0;
   }

@@ -89,8 +89,14 @@ public abstract class Round implements ReplyHandler {
     return homes.isQuorum(getPossibleMask() & homes.getVotingMask());
   }
 
-  final int getPendingMask() {
+  /** Returns the homes that have been asked, and have not replied. */
+  public final int getPendingMask() {
     return pendingMask;
+  }
+
+  /** Returns the homes whose votes have arrived before the end. */
+  public final int getVoteMask() {
+    return voteMask;
   }
 
   final void markSent(int homeIndex) {

@@ -2,10 +2,13 @@ package io.lumen.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lumen.network.Link;
 import io.lumen.network.ReplyHandler;
 import io.lumen.protocol.Fence;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.TrafficClass;
 import io.lumen.quorum.HomeGroup;
+import io.lumen.quorum.ReadRound;
 import io.lumen.quorum.Round;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -245,14 +248,25 @@ abstract class Operation {
       return route.isDirect() ? homes.isQuorum(mask) : (mask & route.getHomeMask()) != 0;
     }
 
-    /** All that was forwarded to one home counts as equally old, so it is hedged in order. */
+    /**
+     * Returns the age that decides a hedge. All that was forwarded to one home counts as equally
+     * old, so it is hedged in order. So do all reads that wait for a silent home.
+     */
     final long getWaitedNanos(long nowNanos) {
-      return route instanceof Route.Forwarded forwarded && !isPartlyAnswered()
-          ? destination
-              .homes()
-              .getLink(forwarded.homeIndex())
-              .getOldestRequestAgeNanos(kind.getTrafficClass(false), nowNanos)
-          : nowNanos - sendNanos;
+      HomeGroup homes = destination.homes();
+      if (route instanceof Route.Forwarded forwarded && !isPartlyAnswered()) {
+        return homes
+            .getLink(forwarded.homeIndex())
+            .getOldestRequestAgeNanos(kind.getTrafficClass(false), nowNanos);
+      }
+      long waitedNanos = nowNanos - sendNanos;
+      int awaitedMask = round instanceof ReadRound ? round.getPendingMask() : 0;
+      for (; awaitedMask != 0; awaitedMask &= awaitedMask - 1) {
+        Link link = homes.getLink(Integer.numberOfTrailingZeros(awaitedMask));
+        long readAgeNanos = link.getOldestRequestAgeNanos(TrafficClass.REPLICA_READ, nowNanos);
+        waitedNanos = Math.max(waitedNanos, Math.min(readAgeNanos, link.getSilenceNanos(nowNanos)));
+      }
+      return waitedNanos;
     }
 
     /** Returns whether a node has answered a part, and so is itself waiting for the rest. */

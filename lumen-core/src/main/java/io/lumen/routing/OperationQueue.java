@@ -8,6 +8,7 @@ import io.lumen.network.SendWindow;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.quorum.HomeGroup;
+import io.lumen.quorum.ReadRound;
 import io.lumen.quorum.RequestMetrics;
 import io.lumen.quorum.Round;
 import io.lumen.ring.ReplicaSet;
@@ -74,6 +75,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   /** Whether a started operation needs another attempt before the next tick. */
   private boolean hasDueOperation;
 
+  /** Whether the latest completed read needed a write-back. A node assumes so before its first. */
+  private boolean expectsWriteBack;
+
   OperationQueue(
       OperationKind kind,
       Destination destination,
@@ -84,6 +88,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     this.state = state;
     this.environment = environment;
     homes = destination.homes();
+    expectsWriteBack = destination.coordinator().mayWriteBack();
     backlog = environment.getBacklog(kind.isWrite());
     unsent = new UnsentBatches(kind, destination, this);
     lastProcessNanos = environment.scheduler().getNanos();
@@ -387,9 +392,12 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       return homes.removeUnresponsiveHomesIfFull(
           operation.isResend() ? writableMask : homes.removeLaggingHomes(writableMask, nowNanos));
     }
-    return operation.isResend() || kind == OperationKind.LISTING
-        ? homes.getVotingMask()
-        : createPolicy(operation, true, nowNanos).selectReadHomes();
+    if (operation.isResend() || kind == OperationKind.LISTING) {
+      return homes.getVotingMask();
+    }
+    RoutePolicy policy = createPolicy(operation, true, nowNanos);
+    // Write-backs lengthen the hedge delay, and send a packet to every responsive home anyway.
+    return policy.selectReadHomes() | (expectsWriteBack ? policy.findTimelyHomes() : 0);
   }
 
   /** Returns the available bytes of the route. If there are none, the operation waits for them. */
@@ -551,6 +559,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     environment.budget().recordSuccess(attempt.costBytes);
     latencies.addSample(
         attempt.route, attempt.sendNanos, attempt.getFirstReplyDelayNanos(nowNanos));
+    expectsWriteBack = attempt.round instanceof ReadRound round && round.hasFoundStaleHome();
     if (kind.isWrite()) {
       // The token may have been replaced since a write was forbidden.
       environment.refusalListener().accept(null);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.protocol.Versions;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.PeerState;
+import io.lumen.quorum.ReadRound;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 
@@ -85,9 +86,24 @@ final class ReplicaSetState {
         operation.kind,
         selectMode(operation, nowNanos),
         preferredIndex,
-        operation.getTriedMask(),
+        findExcludedCoordinators(operation),
         lateNanos,
         nowNanos);
+  }
+
+  /**
+   * Returns the homes that {@code operation} must not be forwarded to next. A disputed read goes to
+   * one of its voters if it can, because another home may have stalled since its last reply.
+   */
+  private int findExcludedCoordinators(Operation operation) {
+    int triedMask = operation.getTriedMask();
+    Operation.Attempt attempt = operation.getLastAttempt();
+    if (!operation.isDisputed() || attempt == null || !(attempt.round instanceof ReadRound round)) {
+      return triedMask;
+    }
+    int voterMask =
+        round.getVoteMask() & homes.getVotingMask() & ReplicaSet.OLD_HOME_MASK & ~triedMask;
+    return voterMask == 0 ? triedMask : ReplicaSet.OLD_HOME_MASK & ~voterMask;
   }
 
   private RoutePolicy.Mode selectMode(Operation operation, long nowNanos) {

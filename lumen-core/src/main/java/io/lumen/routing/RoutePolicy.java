@@ -16,7 +16,7 @@ import java.util.List;
  *
  * @param preferredIndex the home that coordinates, and is read first, unless another is clearly
  *     better
- * @param triedMask the homes that the operation must not be forwarded to again
+ * @param triedMask the homes that the operation must not be forwarded to
  * @param lateNanos a home that lags by more than this is late
  */
 record RoutePolicy(
@@ -98,6 +98,11 @@ record RoutePolicy(
       mask |= 1 << selectBestHome(votingMask & ~mask, kind.getTrafficClass(true));
     }
     return homes.hasDisputedRun(mask) ? votingMask : mask;
+  }
+
+  /** Returns the voting homes that are not late for a direct request. */
+  int findTimelyHomes() {
+    return findResponsiveMask(Route.Direct.INSTANCE, lateNanos);
   }
 
   /** Returns whether a handshake or a probe that could give the operation a route is pending. */

@@ -24,6 +24,7 @@ class SaturationDetectorTest {
   void ignoresAModerateLoadAndShortBursts() {
     assertThat(runTurns(1000, 200, 800)).isFalse();
     assertThat(runTurns(1000, 3000, 3000)).isFalse();
+    assertThat(runTurns(1000, 5000, 15_000)).isFalse();
   }
 
   @Test
