@@ -59,6 +59,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A power cut on one machine](decisions/power-cut-test.md): current
 - [Prometheus discovers its targets from any node](decisions/prometheus-target-discovery.md): current
 - [Protocol versions and the feature level](decisions/protocol-versions.md): current
+- [Reads at the start of a stall, and when the workers start](decisions/reads-at-a-stall.md): current
 - [Record format 2](decisions/record-format.md): current
 - [Relays for every sender](decisions/relays.md): current
 - [Repair beside a busy event loop](decisions/repair-under-load.md): current
