@@ -3,7 +3,6 @@ package io.lumen.cutoff;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Positions;
-import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.ring.ReplicaSet;
 import java.nio.ByteBuffer;
@@ -40,27 +39,26 @@ final class PageMerger {
       this.pageMask = pageMask;
     }
 
+    boolean hasSameBytes(ByteBuffer other, int otherOffset, int size) {
+      return Records.getSize(buffer, offset) == size
+          && buffer.slice(offset, size).equals(other.slice(otherOffset, size));
+    }
+
     int compareVersion(ByteBuffer other, int otherOffset) {
       return Records.compareIgnoringValues(buffer, offset, other, otherOffset);
     }
-  }
-
-  private interface KeyVisitor {
-    /** {@code slot} is that of the record's key, and may be empty. */
-    void visitRecord(int slot, long keyHash, ByteBuffer buffer, int offset);
   }
 
   private final List<Page> pages;
   private final long end;
   private final int voterMask;
   private final boolean hasAbstention;
-  private final RecordBatch batch = new RecordBatch();
 
-  /** Each key's first candidate, with open addressing by key hash. */
-  private final @Nullable Candidate[] slots;
+  /** Each key's first candidate, in the order of the pages. */
+  private final @Nullable Candidate[] candidates;
 
-  /** The occupied slots, in the order of the pages. */
-  private final int[] usedSlots;
+  /** One more than each key's index in {@link #candidates}, with open addressing by key hash. */
+  private final int[] slots;
 
   private int keyCount;
   private boolean hasTie;
@@ -72,8 +70,8 @@ final class PageMerger {
     this.hasAbstention = hasAbstention;
     voterMask = (1 << voterCount) - 1;
     int maxKeyCount = pages.stream().mapToInt(page -> countRecords(page.records())).sum();
-    slots = new Candidate[Integer.highestOneBit(maxKeyCount + 1) * 2];
-    usedSlots = new int[maxKeyCount];
+    slots = new int[Integer.highestOneBit(maxKeyCount + 1) * 2];
+    candidates = new Candidate[maxKeyCount];
   }
 
   private static int countRecords(ByteBuffer records) {
@@ -104,10 +102,7 @@ final class PageMerger {
   /** Omits a record if a page with a bit in {@code omittedPageMask} has it. */
   private MergedPage mergePages(int omittedPageMask, ByteBuffer conflicts) {
     for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
-      int pageMask = 1 << pageIndex;
-      visitRecords(
-          pages.get(pageIndex).records(),
-          (slot, keyHash, buffer, offset) -> addRecord(slot, keyHash, buffer, offset, pageMask));
+      addRecords(pages.get(pageIndex), 1 << pageIndex);
     }
     if (hasSingleVoterAnswer()) {
       for (Page page : pages) {
@@ -115,12 +110,12 @@ final class PageMerger {
         for (int offset = 0; offset < entries.limit(); offset += LaterVersions.ENTRY_BYTES) {
           markLaterValue(entries, offset);
         }
-        visitRecords(page.conflicts(), this::markConflict);
+        markConflicts(page.conflicts());
       }
     }
     var merged = new ByteSink(pages.isEmpty() ? 0 : pages.getFirst().records().limit());
     for (int index = 0; index < keyCount; index++) {
-      Candidate winner = selectAnswer(slots[usedSlots[index]]);
+      Candidate winner = selectAnswer(candidates[index]);
       if (winner != null && (winner.pageMask & omittedPageMask) == 0) {
         Records.appendCopy(merged, winner.buffer, winner.offset);
       }
@@ -128,35 +123,51 @@ final class PageMerger {
     return new MergedPage(end, merged.toBuffer(), conflicts, hasTie, undecidedKey);
   }
 
-  private void visitRecords(ByteBuffer records, KeyVisitor visitor) {
-    for (int next = 0; next < records.limit(); ) {
-      next = batch.wrapPrefix(records, next, records.limit(), Records.ABSENT);
-      for (int index = 0; index < batch.getCount(); index++) {
-        long keyHash = batch.getKeyHash(index);
-        if (Positions.compute(batch.getPartition(index), keyHash) < end) {
-          int offset = batch.getOffset(index);
-          visitor.visitRecord(findSlot(keyHash, records, offset), keyHash, records, offset);
-        }
+  /** The homes list mostly equal records in the same order, which then need no hash. */
+  private void addRecords(Page page, int pageMask) {
+    ByteBuffer records = page.records();
+    int nextKeyIndex = 0;
+    for (int offset = 0, size; offset < records.limit(); offset += size) {
+      size = Records.getSize(records, offset);
+      if (nextKeyIndex < keyCount && getCandidate(nextKeyIndex).hasSameBytes(records, offset, size)) {
+        getCandidate(nextKeyIndex++).pageMask |= pageMask;
+        continue;
+      }
+      long keyHash = Records.hashKey(records, offset);
+      if (page.end() <= end
+          || Positions.compute(Records.computePartition(records, offset), keyHash) < end) {
+        nextKeyIndex = addRecord(keyHash, records, offset, pageMask) + 1;
       }
     }
   }
 
+  private Candidate getCandidate(int keyIndex) {
+    return Objects.requireNonNull(candidates[keyIndex]);
+  }
+
+  /** Returns the slot of the record's key, which may be empty. */
   private int findSlot(long keyHash, ByteBuffer buffer, int offset) {
-    for (int slot = (int) keyHash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
-      Candidate candidate = slots[slot];
-      if (candidate == null
-          || (candidate.keyHash == keyHash
-              && Records.haveSameKey(candidate.buffer, candidate.offset, buffer, offset))) {
-        return slot;
+    int slotMask = slots.length - 1;
+    int slot = (int) keyHash & slotMask;
+    for (; slots[slot] != 0; slot = (slot + 1) & slotMask) {
+      Candidate candidate = getCandidate(slots[slot] - 1);
+      if (candidate.keyHash == keyHash
+          && Records.haveSameKey(candidate.buffer, candidate.offset, buffer, offset)) {
+        break;
       }
     }
+    return slot;
   }
 
-  private void addRecord(int slot, long keyHash, ByteBuffer buffer, int offset, int pageMask) {
-    if (slots[slot] == null) {
-      usedSlots[keyCount++] = slot;
+  /** Returns the index of the record's key. */
+  private int addRecord(long keyHash, ByteBuffer buffer, int offset, int pageMask) {
+    int slot = findSlot(keyHash, buffer, offset);
+    if (slots[slot] == 0) {
+      slots[slot] = ++keyCount;
     }
-    slots[slot] = insertRecord(slots[slot], keyHash, buffer, offset, pageMask);
+    int keyIndex = slots[slot] - 1;
+    candidates[keyIndex] = insertRecord(candidates[keyIndex], keyHash, buffer, offset, pageMask);
+    return keyIndex;
   }
 
   /** Returns the first candidate of the list, after the record has joined it. */
@@ -180,7 +191,7 @@ final class PageMerger {
 
   private boolean hasSingleVoterAnswer() {
     for (int index = 0; index < keyCount; index++) {
-      if (!isQuorum(Objects.requireNonNull(slots[usedSlots[index]]).pageMask)) {
+      if (!isQuorum(getCandidate(index).pageMask)) {
         return true;
       }
     }
@@ -194,17 +205,22 @@ final class PageMerger {
   private void markLaterValue(ByteBuffer entries, int offset) {
     long keyHash = LaterVersions.getKeyHash(entries, offset);
     int slotMask = slots.length - 1;
-    for (int slot = (int) keyHash & slotMask; slots[slot] != null; slot = (slot + 1) & slotMask) {
-      for (Candidate it = slots[slot]; it != null && it.keyHash == keyHash; it = it.next) {
+    for (int slot = (int) keyHash & slotMask; slots[slot] != 0; slot = (slot + 1) & slotMask) {
+      for (Candidate it = candidates[slots[slot] - 1]; it != null && it.keyHash == keyHash; it = it.next) {
         it.hasLaterValue |= LaterVersions.hasOtherValue(entries, offset, it.buffer, it.offset);
       }
     }
   }
 
   /** A conflict may have replaced that of a lower version in its space, so it stands for those. */
-  private void markConflict(int slot, long keyHash, ByteBuffer conflicts, int offset) {
-    for (Candidate it = slots[slot]; it != null; it = it.next) {
-      it.hasLaterValue |= it.compareVersion(conflicts, offset) <= 0;
+  private void markConflicts(ByteBuffer conflicts) {
+    for (int offset = 0, size; offset < conflicts.limit(); offset += size) {
+      size = Records.checkRecord(conflicts, offset, conflicts.limit(), Records.ABSENT);
+      int slot = findSlot(Records.hashKey(conflicts, offset), conflicts, offset);
+      Candidate first = slots[slot] == 0 ? null : candidates[slots[slot] - 1];
+      for (Candidate it = first; it != null; it = it.next) {
+        it.hasLaterValue |= it.compareVersion(conflicts, offset) <= 0;
+      }
     }
   }
 

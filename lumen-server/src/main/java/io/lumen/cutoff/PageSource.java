@@ -102,7 +102,7 @@ final class PageSource {
     }
     long end = limitInterval(local.getOpenSpaceId(), from, maxEnd, maxBytes);
     end = limitInterval(local.getConflictSpaceId(), from, end, maxBytes);
-    end = context.store.limitInterval(from, end, MAX_RECORDS, maxBytes);
+    end = alignEnd(from, context.store.limitInterval(from, end, MAX_RECORDS, maxBytes), end);
     var conflicts = new ByteSink();
     copyRecords(local.getOpenSpaceId(), from, end, records);
     copyRecords(local.getConflictSpaceId(), from, end, conflicts);
@@ -125,7 +125,16 @@ final class PageSource {
 
   private long limitInterval(int spaceId, long from, long to, int maxBytes) {
     KeySpace space = context.store.getSpaces().findSpace(spaceId);
-    return space == null ? to : space.limitInterval(from, to, MAX_RECORDS, maxBytes);
+    return space == null ? to : alignEnd(from, space.limitInterval(from, to, MAX_RECORDS, maxBytes), to);
+  }
+
+  /**
+   * Rounds an {@code end} below {@code to} down to the start of a later partition than that of
+   * {@code from}, if there is one. Whole partitions have stored totals, so their limit needs no scan.
+   */
+  private static long alignEnd(long from, long end, long to) {
+    long partitionStart = Positions.getStart(Positions.getPartition(end));
+    return end < to && partitionStart > from ? partitionStart : end;
   }
 
   private void copyRecords(int spaceId, long from, long to, ByteSink sink) {

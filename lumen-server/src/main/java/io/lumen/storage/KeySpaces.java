@@ -28,6 +28,9 @@ public final class KeySpaces {
   /** A step of the smallest records takes about a third of this delay. */
   private static final int INSERTION_STEP_BYTES = 32 << 10;
 
+  /** As long as a page of a cut-off holds the event loop. */
+  private static final int AWAITED_INSERTION_STEP_BYTES = 256 << 10;
+
   private static final long INSERTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final Disk disk;
@@ -43,6 +46,7 @@ public final class KeySpaces {
   private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
   private @Nullable ByteBuffer stagingBuffer;
   private boolean isInsertionScheduled;
+  private int insertionStepBytes = INSERTION_STEP_BYTES;
 
   KeySpaces(
       Disk disk,
@@ -124,11 +128,29 @@ public final class KeySpaces {
     for (int offset = records.position(); offset < records.limit(); ) {
       offset = batch.wrapPrefix(records, offset, records.limit(), 0);
       int start = log.getOpenBuffer().getPayloadBytes();
-      new RecordApplier(tables.getOrCreateSpace(spaceId).table, log, _ -> {})
+      RecordTable table = tables.getOrCreateSpace(spaceId).table;
+      reserveIndexes(table, offset < records.limit());
+      new RecordApplier(table, log, _ -> {})
           .applyBatch(batch, KEEP_RECEIVE_TIME, ConflictRule.PREFER_STORED, results);
       tables.addRun(spaceId, start, log.getOpenBuffer().getPayloadBytes(), true);
     }
     cleaner.onRecordsAppended();
+  }
+
+  /**
+   * Sizes the index of each new partition for its consecutive records in {@link #batch}. The last
+   * one may continue in the next batch, and then gets the size of the live partition.
+   */
+  private void reserveIndexes(RecordTable table, boolean hasNextBatch) {
+    for (int start = 0, end = 0; start < batch.getCount(); start = end) {
+      int partition = batch.getPartition(start);
+      while (end < batch.getCount() && batch.getPartition(end) == partition) {
+        end++;
+      }
+      boolean mayContinue = hasNextBatch && end == batch.getCount();
+      long liveCount = mayContinue ? tables.getLiveTable().countReadings(partition) : 0;
+      table.getOrCreateIndex(partition, Math.max(end - start, liveCount));
+    }
   }
 
   /**
@@ -141,10 +163,19 @@ public final class KeySpaces {
     scheduleInsertion();
   }
 
-  /** Inserts a bounded part of the appended records, and returns whether the spaces have all. */
+  /**
+   * Inserts a bounded part of the appended records, and returns whether the spaces have all. If
+   * not, the rest follows in larger steps, because the caller waits.
+   */
   public boolean insertAppendedRecords() {
-    tables.getBacklog().insertRecords(INSERTION_STEP_BYTES, log);
-    return tables.getBacklog().isEmpty();
+    return insertBacklogStep(INSERTION_STEP_BYTES, AWAITED_INSERTION_STEP_BYTES);
+  }
+
+  private boolean insertBacklogStep(int stepBytes, int nextStepBytes) {
+    tables.getBacklog().insertRecords(stepBytes, log);
+    boolean isEmpty = tables.getBacklog().isEmpty();
+    insertionStepBytes = isEmpty ? INSERTION_STEP_BYTES : nextStepBytes;
+    return isEmpty;
   }
 
   private void scheduleInsertion() {
@@ -156,7 +187,7 @@ public final class KeySpaces {
 
   private void runInsertionStep() {
     isInsertionScheduled = false;
-    if (!insertAppendedRecords()) {
+    if (!insertBacklogStep(insertionStepBytes, insertionStepBytes)) {
       scheduleInsertion();
     }
   }

@@ -294,10 +294,11 @@ final class RecordTable {
             batch.getBuffer(), batch.getOffset(i), getBuffer(entry), getOffset(entry));
   }
 
-  private PartitionIndex getOrCreateIndex(int partition) {
+  /** A new index has slots for {@code keyCount} keys, and the caller must store one in it. */
+  PartitionIndex getOrCreateIndex(int partition, long keyCount) {
     PartitionIndex index = indexes[partition];
     if (index == null) {
-      index = new PartitionIndex(allocator, summaries, partition);
+      index = new PartitionIndex(allocator, summaries, partition, keyCount);
       indexes[partition] = index;
       synchronized (usedPartitions) {
         usedPartitions.set(partition);
@@ -328,7 +329,7 @@ final class RecordTable {
   }
 
   private SubTable getOrCreateSubTable(RecordBatch batch, int i) {
-    return getOrCreateIndex(batch.getPartition(i))
+    return getOrCreateIndex(batch.getPartition(i), 1)
         .getSubTable(Positions.compute(0, batch.getKeyHash(i)));
   }
 

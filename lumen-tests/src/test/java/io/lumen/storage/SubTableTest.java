@@ -71,7 +71,7 @@ class SubTableTest {
   @Test
   void hashesWithOnePrefixGrowASubTableInsteadOfTheDirectory() {
     var allocator = new SlabAllocator(Memory.HEAP, 64 << 10);
-    var index = new PartitionIndex(allocator, new PartitionSummaries(), 0);
+    var index = new PartitionIndex(allocator, new PartitionSummaries(), 0, 1);
     long entry = Entries.create(allocator.allocate(Records.HEADER_BYTES), 1);
 
     for (long keyHash = 0; keyHash < 5000; keyHash++) {
