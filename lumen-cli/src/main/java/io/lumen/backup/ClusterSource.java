@@ -61,7 +61,9 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
 
   @Override
   void writeRecords(ExportWriter writer) throws IOException {
-    while (clients.size() < Math.min(parallelism, MAX_CLIENTS)) {
+    // A cut-off's page needs no merge, so further clients would only add their handshakes.
+    int clientCount = selection.cutoffTime == null ? Math.min(parallelism, MAX_CLIENTS) : 1;
+    while (clients.size() < clientCount) {
       clients.add(connector.get());
     }
     try (var workers = new Workers(parallelism)) {

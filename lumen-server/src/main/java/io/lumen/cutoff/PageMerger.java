@@ -129,7 +129,8 @@ final class PageMerger {
     int nextKeyIndex = 0;
     for (int offset = 0, size; offset < records.limit(); offset += size) {
       size = Records.getSize(records, offset);
-      if (nextKeyIndex < keyCount && getCandidate(nextKeyIndex).hasSameBytes(records, offset, size)) {
+      if (nextKeyIndex < keyCount
+          && getCandidate(nextKeyIndex).hasSameBytes(records, offset, size)) {
         getCandidate(nextKeyIndex++).pageMask |= pageMask;
         continue;
       }
@@ -206,7 +207,9 @@ final class PageMerger {
     long keyHash = LaterVersions.getKeyHash(entries, offset);
     int slotMask = slots.length - 1;
     for (int slot = (int) keyHash & slotMask; slots[slot] != 0; slot = (slot + 1) & slotMask) {
-      for (Candidate it = candidates[slots[slot] - 1]; it != null && it.keyHash == keyHash; it = it.next) {
+      for (Candidate it = candidates[slots[slot] - 1];
+          it != null && it.keyHash == keyHash;
+          it = it.next) {
         it.hasLaterValue |= LaterVersions.hasOtherValue(entries, offset, it.buffer, it.offset);
       }
     }

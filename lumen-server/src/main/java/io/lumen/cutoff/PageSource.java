@@ -125,12 +125,15 @@ final class PageSource {
 
   private long limitInterval(int spaceId, long from, long to, int maxBytes) {
     KeySpace space = context.store.getSpaces().findSpace(spaceId);
-    return space == null ? to : alignEnd(from, space.limitInterval(from, to, MAX_RECORDS, maxBytes), to);
+    return space == null
+        ? to
+        : alignEnd(from, space.limitInterval(from, to, MAX_RECORDS, maxBytes), to);
   }
 
   /**
    * Rounds an {@code end} below {@code to} down to the start of a later partition than that of
-   * {@code from}, if there is one. Whole partitions have stored totals, so their limit needs no scan.
+   * {@code from}, if there is one. Whole partitions have stored totals, so their limit needs no
+   * scan.
    */
   private static long alignEnd(long from, long end, long to) {
     long partitionStart = Positions.getStart(Positions.getPartition(end));

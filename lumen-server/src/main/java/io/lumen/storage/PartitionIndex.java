@@ -36,12 +36,17 @@ final class PartitionIndex {
   private long slotCount;
 
   /** Its first sub-table has the size that it would reach with {@code keyCount} keys. */
-  PartitionIndex(SlabAllocator allocator, PartitionSummaries summaries, int partition, long keyCount) {
+  PartitionIndex(
+      SlabAllocator allocator, PartitionSummaries summaries, int partition, long keyCount) {
     this.allocator = allocator;
     this.summaries = summaries;
     directory = new SubTable[1];
     int slotBits = Long.SIZE - Long.numberOfLeadingZeros(keyCount * 4 / 3);
-    addSubTable(Positions.getStart(partition), 0, Math.clamp(slotBits, SubTable.MIN_SLOT_BITS, SPLIT_SLOT_BITS)).setTotals(0, 0);
+    addSubTable(
+            Positions.getStart(partition),
+            0,
+            Math.clamp(slotBits, SubTable.MIN_SLOT_BITS, SPLIT_SLOT_BITS))
+        .setTotals(0, 0);
   }
 
   long getRecordCount() {
