@@ -421,6 +421,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A lower write got `SAVED` after a higher one got `SUPERSEDED`](bugs/replication/lower-write-saved-after-superseded.md): fixed
 - [During an upgrade, homes with two values of one sequence do not converge](bugs/replication/mixed-conflict-never-converges.md): superseded by majority-value
 - [During an upgrade, a conflict in a ring change replaced the saved value](bugs/replication/old-coordinator-conflict-during-copy.md): superseded by majority-value
+- [A tester's five reads of a losing value](bugs/replication/reads-of-a-losing-value.md): current
 - [A rejoining node's rejected value replaced the one on all three homes](bugs/replication/rejoin-replaces-saved-value.md): superseded by majority-value
 - [Repair of large values stayed at 57 KB/s](bugs/replication/repair-exceeds-ten-minutes.md): fixed
 - [A catch-up with slow steps took more than 10 minutes](bugs/replication/slow-catch-up-exceeds-ten-minutes.md): fixed

@@ -10,7 +10,7 @@ Independent testers (models) had a tarball, the manual and the promises, and 30 
 | c550499a | Seven cut-offs of up to 600,000 keys, with kills, a lost disk and a join. Imports of 680,000 rows in four encodings, and 450 fuzzed or re-saved files against 0.3.0's parser. Counts, events, the feed and the mirror through ten rounds of faults; a two-way mirror with `recover` on each side; erasure at the target. | The same `verify` bug, and [the status during a cut-off's refresh](../bugs/cutoffs/refreshing-node-reports-no-vote.md), which is fixed too. |
 | About 4bada50f | The router: 24 to 48 reconnecting TLS clients beside RESP and HTTP, on 3 to 30 nodes, in ten runs with pauses, isolation, slow links, changed addresses, a proxy as the seed, and a rolling upgrade with a rollback. It did not confirm that relays or deferred links were active. | None. Unexplained: 8 timeouts at a cold start of 30 nodes, and 22 `OVERLOADED` writes at the gateways during restarts. |
 
-The first two used no TLS, and at most four nodes. **Not resolved:** five reads returned the loser of a conflict in runs with faults, and none without. The manual allows that with a home `DOWN`; the tester did not check each case.
+The first two used no TLS, and at most four nodes. Five reads returned the loser of a conflict in runs with faults, and none without. [A repetition](../bugs/replication/reads-of-a-losing-value.md) found that only with a home `DOWN`, which the manual allows.
 
 ## A review of the changed tests
 
