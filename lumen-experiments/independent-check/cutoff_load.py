@@ -15,8 +15,8 @@ from local_cluster import LocalCluster, get_endpoint
 from records import KeyFilter
 from workload import PIPELINE, PROTOCOLS, WRITER_COUNT, Target, choose_active_key
 
-LEAD_SECONDS = 19
-MAX_OPEN_SECONDS = 25
+LEAD_SECONDS = 21
+MAX_OPEN_SECONDS = (20, 20, 20, 120)  # A long one spans several faults.
 COMMAND_TIMEOUT_SECONDS = 300
 READ_INTERVAL_SECONDS = 0.5
 SCANNED_PREFIXES = ("active-", "silent-", "cold-", "marker-", "retired-", "kafka-", "ordered-")
@@ -81,7 +81,7 @@ class CutoffLoad:
                     cutoffs.append(cutoff)
             if cutoffs:
                 cutoff = cutoffs.pop(0)
-                self.is_stopping.wait(cutoff + random.uniform(1, MAX_OPEN_SECONDS) - time.time())
+                self.is_stopping.wait(cutoff + random.uniform(1, random.choice(MAX_OPEN_SECONDS)) - time.time())
                 if self.close_cutoff(cutoff):
                     with self.read_lock:
                         self.closed_cutoff = cutoff

@@ -74,6 +74,16 @@ class Faults:
         time.sleep(downtime)
         self.start_and_inspect(index)
 
+    def stop_through_log_rewrite(self, index: int) -> None:
+        """The other homes erase deleted values meanwhile, so cleaning moves the missed writes."""
+        self.cluster.run_command("maintenance", f"node-{index}", "--for", "1h")
+        self.cluster.signal_nodes([index], SIGKILL)
+        for _ in range(5):
+            self.write_markers(self.cluster.get_rack(index + 1)[0])
+            time.sleep(40)
+        self.start_and_inspect(index)
+        self.cluster.run_command("maintenance", f"node-{index}", "--end")
+
     def is_evicted(self, index: int) -> bool:
         time.sleep(1)
         nodes = get_status(self.cluster.get_rack(index + 1)[0])["former_nodes"]
@@ -366,6 +376,7 @@ class Faults:
     def list_optional_faults(self) -> dict[str, Callable[[int], None]]:
         return {
             "negative-control": self.roll_back_all,
+            "kill-200s": self.stop_through_log_rewrite,
             "fill-memory": self.fill_memory,
             "fill-disks": self.fill_disks,
             "free-disks": self.free_disks,

@@ -19,9 +19,10 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from backups import format_time, read_export
 from clients import UNREACHABLE, Client, Endpoint, HttpClient, RespClient, ServerError
 from pipeline_races import MAX_SEQUENCE, run_round
-from records import Record, compute_partition
+from records import KeyFilter, Record, compute_partition
 
 
 def put_readings(client: Client, readings: list[tuple[Any, int, bytes]]) -> list[str]:
@@ -132,6 +133,60 @@ class InterfaceTest(unittest.TestCase):
         self.assertEqual(outcomes, ["SAVED"] * 254)
         self.assertEqual(get_readings(self.resp, keys[:254]), [(2, value)] * 254)
         self.assert_error("^ERR", "METER.SCAN", 0, "PARTITIONS", 0, 16384)
+
+    def test_limits_of_generations_and_times(self) -> None:
+        now = int(time.time())
+        self.assert_error("^ERR", "METER.PUT", "ahead", f"{1000 * (now + 86500)}:1", "")
+        self.assert_error("^ERR", "METER.RESET", "ahead", 31)
+        for stated_time in (now + 120, -1, 2**32 + 5, "x"):
+            self.assert_error("^ERR", "METER.PUTAT", "ahead", 1, stated_time, "")
+        self.assert_reply(b"0:none", "METER.VERSION", "ahead")
+        records = [
+            Record(
+                f"edge-{generation}-{stated_time}-{size}".ljust(256, "k"),
+                MAX_SEQUENCE,
+                os.urandom(size),
+                generation,
+                stated_time,
+            )
+            for generation in (0, 1, 31, 32, 2**32, 1000 * (now + 86000))
+            for stated_time in (1, 2**30, now)
+            for size in (0, 65536)
+        ]
+        with closing(HttpClient(self.endpoint)) as http:
+            for client in (self.resp, http):
+                self.assertEqual(client.put_records(records), ["SAVED"] * len(records))
+            self.assertTrue(http.get_records([record.key for record in records]) == records)
+        self.run_lumen("export edge.jsonl --match edge-*")
+        self.assertTrue(sorted(read_export(self.directory / "edge.jsonl")) == sorted(records))
+
+    def test_daily_cutoff_has_late_readings_in_every_export(self) -> None:
+        cutoff = (int(time.time()) + 90) // 60 * 60
+        keys = [f"bill-{index}" for index in range(25000)]
+        expected = [Record(key, 5, os.urandom(60000 if key.endswith("000") else 9), 0, cutoff) for key in keys]
+        with self.run_second_cluster("billing") as (client, seed_option):
+            time.sleep(max(0, cutoff - 58 - time.time()))
+            schedule = f"--daily {time.strftime('%H:%M', time.gmtime(cutoff))} --time-zone UTC --close-after 1h"
+            self.run_lumen(f"cutoff schedule {schedule} --keep 1 {seed_option}")
+            time.sleep(cutoff + 1.1 - time.time())
+            for records, outcome in (
+                ([Record(key, 1, b"swapped", 1000 * cutoff) for key in keys], "SAVED"),
+                (expected, "STALE_GENERATION"),
+            ):
+                for index in range(0, len(records), 1000):
+                    self.assertEqual(set(client.put_records(records[index:][:1000])), {outcome})
+            self.assertRaisesRegex(ServerError, "^ERR", client.get_records, keys[:1], cutoff)
+            self.run_lumen(f"cutoff close {format_time(cutoff)} {seed_option}")
+            client.put_records([Record(keys[0], 6, b"too late", 0, cutoff)])
+            (self.directory / "keys.txt").write_text("\n".join([*keys[::2], "absent"]))
+            for options, rows in (("", expected), ("--match *7", expected[7::10]), ("--keys keys.txt", expected[::2])):
+                self.run_lumen(f"export --cutoff {format_time(cutoff)} {options} bills.jsonl {seed_option}")
+                self.assertTrue(sorted(read_export(self.directory / "bills.jsonl")) == sorted(rows), options)
+            cursor, scanned_keys = None, []
+            while cursor != "0":
+                cursor, records = client.scan_page(str(int(float(cursor or 0))), KeyFilter(), cutoff)
+                scanned_keys += [record.key for record in records]
+            self.assertEqual(sorted(scanned_keys), sorted(keys))
 
     def test_resp_rejects_other_writes(self) -> None:
         self.assert_error("METER.PUT", "SET", "multi", "x")

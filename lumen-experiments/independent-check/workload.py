@@ -39,7 +39,8 @@ SILENT_KEY_WINDOW = 8
 SCANNED_KEYS = KeyFilter("", 7680, 8703)  # Spans two replica sets of 6 nodes.
 ACTIVE_KEYS = KeyFilter("active-")
 SILENT_SECONDS = 10
-FEED_INTERVAL_SECONDS = 0.7
+# The last consumer's cursor ages through restarts, ring changes and the cleaning of the logs.
+FEED_INTERVAL_SECONDS = {SCANNED_KEYS: 0.7, ACTIVE_KEYS: 0.7, SCANNED_KEYS._replace(prefix="silent-"): 40}
 REQUEST_INTERVAL_SECONDS = 0.04
 PIPELINE_INTERVAL_SECONDS = 1
 COLD_KEYS_PER_WRITER = 500
@@ -138,14 +139,15 @@ class ProtocolLoad:
         self.protocol = protocol
         self.recorder = Recorder(target.output_directory, protocol)
         self.in_flight: list[Endpoint] = []
-        self.cursors = {SCANNED_KEYS: "0", ACTIVE_KEYS: "0"}
+        self.cursors = dict.fromkeys(FEED_INTERVAL_SECONDS, "0")
         self.retired_indexes = itertools.count()
 
     def repeat_operation(self, operation: Operation, interval: float) -> None:
         """Prefers nodes with few requests in flight, so a pause blocks few threads."""
         clients: dict[Endpoint, Client] = {}
         endpoints = self.target.endpoints[: 1 if self.protocol in GROUP_IDS else None]
-        while not (self.target.output_directory / "stop").exists():
+        stop_path = self.target.output_directory / "stop"
+        while not stop_path.exists():
             endpoint = min(random.choices(endpoints, k=3), key=self.in_flight.count)
             self.in_flight.append(endpoint)
             self.recorder.thread_fields.node = endpoints.index(endpoint)
@@ -164,7 +166,10 @@ class ProtocolLoad:
                 self.recorder.append_entry("driver_failure", 0, message=message)
                 raise
             self.in_flight.remove(endpoint)
-            time.sleep(random.uniform(0, 2 * interval))
+            deadline = time.monotonic() + random.uniform(0, 2 * interval)
+            while time.monotonic() < deadline - 1 and not stop_path.exists():
+                time.sleep(1)
+            time.sleep(min(1, max(0, deadline - time.monotonic())))
 
     def run_writer(self, writer_index: int) -> None:
         batches = generate_batches(self.protocol, writer_index)
@@ -202,8 +207,8 @@ class ProtocolLoad:
         self.recorder.count_silent(client, SILENT_SECONDS, f"active-{random.choice(PROTOCOLS)}-")
 
     def follow_feed(self, keys: KeyFilter, client: Client) -> None:
-        """Polls up to 10 pages, so that a long round moves between nodes."""
-        for _ in range(10):
+        """Often returns within a round, so that the round continues on another node."""
+        for _ in range(random.choice((3, 100))):
             self.cursors[keys], has_ended = self.recorder.poll_changes(client, self.cursors[keys], keys)
             if has_ended:
                 return
@@ -230,8 +235,8 @@ def run_protocol(target: Target, protocol: str) -> None:
         executor.submit(load.repeat_operation, load.scan_range, 2)
         executor.submit(load.run_large_batch_writer, generate_ordered_batches(protocol))
         executor.submit(load.run_large_batch_writer, generate_fixed_size_batches(protocol))
-        for keys in load.cursors:
-            executor.submit(load.repeat_operation, partial(load.follow_feed, keys), FEED_INTERVAL_SECONDS)
+        for keys, interval in FEED_INTERVAL_SECONDS.items():
+            executor.submit(load.repeat_operation, partial(load.follow_feed, keys), interval)
         if protocol in GROUP_IDS:
             executor.submit(load.repeat_operation, load.retire_meter, 5 * REQUEST_INTERVAL_SECONDS)
         if target.has_bulk_load:
