@@ -29,6 +29,7 @@ class BurstLoad:
     def run_load(self) -> Iterator[None]:
         seeds, start = self.target.endpoints[:3], time.monotonic()
         command = [
+            "nice",  # A node uses no workers while its event loop waits for a CPU.
             *create_java_command(self.target.installation, "BurstLoad.java", f"-DkeysPerClient={self.keys_per_client}"),
             ",".join(f"{seed.host}:{seed.port}" for seed in seeds),
             self.target.output_directory / "writer-credentials",

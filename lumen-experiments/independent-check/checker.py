@@ -23,7 +23,7 @@ WRITE_OUTCOMES = (*ACKNOWLEDGED, *FAILURES, "CONFLICT", STALE_GENERATION)
 MIN_SUCCESS_FRACTION = 0.5
 SILENCE_TOLERANCE_SECONDS = 2
 # These faults make no home DOWN, and lose no disk, so the saved one of two values stays.
-VALUE_PRESERVING_FAULTS = (*HEALTHY_CLUSTER_FAULTS, "pause-2s", "pause-two-homes", "pause-two-racks")
+VALUE_PRESERVING_FAULTS = (*HEALTHY_CLUSTER_FAULTS, "pause-briefly", "pause-2s", "pause-two-homes", "pause-two-racks")
 
 
 class Feed:
@@ -190,6 +190,12 @@ class Checker:
         self.check_rule("cut-off lacks a write", version >= minimum, *details)
         self.check_rule("cut-off has a later write", version in candidates, *details)
 
+    def check_failed_closing(self, entry: Entry) -> None:
+        """The manual lets a cut-off fail on full nodes."""
+        self.outcome_counts["failed cut-offs"] += 1
+        lacks_capacity = "lacked the" in entry["state"].get("failure", "") and self.availability.is_filled(entry)
+        self.check_rule("cut-off not closed", lacks_capacity, entry, entry["state"])
+
     def check_read(self, entry: Entry) -> None:
         is_cutoff = entry.get("cutoff") is not None
         self.outcome_counts["cut-off read OK" if is_cutoff else "read OK"] += len(entry["rows"])
@@ -311,6 +317,7 @@ class Checker:
             "write": self.check_write,
             "read": self.check_read,
             "failed_read": self.check_failed_read,
+            "failed_closing": self.check_failed_closing,
             "scan": self.check_scan,
             "silent": self.check_silent,
             "count": self.check_count,

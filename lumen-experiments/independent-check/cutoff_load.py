@@ -18,6 +18,7 @@ from workload import PIPELINE, PROTOCOLS, WRITER_COUNT, Target, choose_active_ke
 LEAD_SECONDS = 21
 MAX_OPEN_SECONDS = (20, 20, 20, 120)  # A long one spans several faults.
 COMMAND_TIMEOUT_SECONDS = 300
+RETRY_SECONDS = 2
 READ_INTERVAL_SECONDS = 0.5
 SCANNED_PREFIXES = ("active-", "silent-", "cold-", "marker-", "retired-", "kafka-", "ordered-")
 
@@ -52,7 +53,7 @@ class CutoffLoad:
         while (result := self.cluster.try_command("cutoff", "list", "--json")).returncode != 0:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"lumen cutoff list: {result.stderr}")
-            time.sleep(2)
+            time.sleep(RETRY_SECONDS)
         return {cutoff["time"]: cutoff for cutoff in json.loads(result.stdout)["cutoffs"]}
 
     def close_cutoff(self, cutoff: int) -> bool:
@@ -60,10 +61,9 @@ class CutoffLoad:
         while self.try_command("close", format_time(cutoff)) is None:
             state = self.list_cutoffs().get(cutoff, {"state": "missing"})
             if state["state"] in ("failed", "missing") or time.monotonic() > start + COMMAND_TIMEOUT_SECONDS:
-                self.recorder.record_assertion("cut-off not closed", False, state)
+                self.recorder.append_entry("failed_closing", start, state=state)
                 return False
-            time.sleep(2)
-        self.recorder.record_assertion("cut-off not closed", True)
+            time.sleep(RETRY_SECONDS)
         self.recorder.append_entry("closing", start, cutoff=cutoff)
         self.on_closed(cutoff, wall_start)
         return True
@@ -79,6 +79,9 @@ class CutoffLoad:
                 cutoff = max([int(time.time()) + LEAD_SECONDS, *(t + random.randint(1, 15) for t in cutoffs)])
                 if self.try_command("create", f"--at={format_time(cutoff)}") is not None:
                     cutoffs.append(cutoff)
+                else:
+                    self.is_stopping.wait(RETRY_SECONDS)
+                    break
             if cutoffs:
                 cutoff = cutoffs.pop(0)
                 self.is_stopping.wait(cutoff + random.uniform(1, random.choice(MAX_OPEN_SECONDS)) - time.time())

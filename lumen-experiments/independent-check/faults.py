@@ -114,6 +114,14 @@ class Faults:
         time.sleep(duration)
         self.cluster.signal_nodes([index], SIGCONT)
 
+    def pause_nodes_briefly(self, _: int) -> None:
+        """For 20 s, pauses one node after another. Its backlog then starts its worker threads."""
+        for process in random.choices([self.cluster.processes[index] for index in self.cluster.members], k=100):
+            process.send_signal(SIGSTOP)
+            time.sleep(0.15)
+            process.send_signal(SIGCONT)
+            time.sleep(0.05)
+
     def pause_two_homes(self, index: int) -> None:
         """One replica set has no quorum, while batches mix its keys with others."""
         with closing(self.connect_to(index)) as client:
@@ -399,6 +407,7 @@ class Faults:
             "kill": partial(self.restart_node, SIGKILL, 2),
             "terminate": partial(self.restart_node, SIGTERM, 0),
             "export-with-node-down": self.export_with_node_down,
+            "pause-briefly": self.pause_nodes_briefly,
             "pause-2s": partial(self.pause_node, 2),
             "pause-7s": partial(self.pause_node, 7),
             "import-old-export": lambda _: import_records(cluster, "old"),

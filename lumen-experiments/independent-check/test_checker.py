@@ -179,6 +179,7 @@ PLANTED_VIOLATIONS = [
     ("cut-off lacks a write", create_cutoff_read("late", None)),
     ("cut-off lacks a write", create_cutoff_read("deleted", "0:1")),
     ("cut-off lacks a write", create_scan(1100, "bill-late") | {"cutoff": CUTOFF}),
+    ("cut-off not closed", create_entry("failed_closing", 1100, state={"failure": "a lacked the memory"})),
     ("cut-off has a later write", create_cutoff_read("late", "0:3")),
     ("cut-off has a later write", create_cutoff_read("deleted", "70:1")),
     ("cut-off has a later write", create_cutoff_read("racing", "0:3")),
