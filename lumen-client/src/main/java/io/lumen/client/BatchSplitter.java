@@ -51,6 +51,11 @@ final class BatchSplitter {
     this.reader = reader;
   }
 
+  /** Returns a splitter for reads of another source. It does not order writes with this one. */
+  BatchSplitter withReader(Function<RecordList, CompletableFuture<ReadResult>> otherReader) {
+    return new BatchSplitter(executor, timeoutExecutor, writer, otherReader);
+  }
+
   /** Returns whether a write may go to the router as it is, and without waiting. */
   boolean canWriteDirectly(RecordList records) {
     return fitsOnePart(records) && !unstartedParts.containsAnyKey(records);

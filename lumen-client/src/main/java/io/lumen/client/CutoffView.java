@@ -55,10 +55,8 @@ public final class CutoffView {
 
   /** Starts {@link #getAll(RecordList)}. The list can be reused as soon as this returns. */
   public CompletableFuture<RecordList> getAllAsync(RecordList keys) {
-    Limits.checkRequestSize(keys.size(), 0);
     RecordList copy = keys.copyRecords(IntStream.range(0, keys.size()).toArray());
-    CompletableFuture<ReadResult> result =
-        submitter.submitQuery(router -> router.getCutoffs().readEach(time, copy));
+    CompletableFuture<ReadResult> result = submitter.submitCutoffRead(time, copy);
     return LifeCycleCalls.translateRefusal(result).thenApply(LumenClient::requireEveryKey);
   }
 

@@ -149,14 +149,29 @@ final class RequestSubmitter {
         .copy();
   }
 
+  /** Reads any number of {@code keys}, which must stay unchanged, from a closed cut-off. */
+  CompletableFuture<ReadResult> submitCutoffRead(long time, RecordList keys) {
+    return submitOperation(
+        state ->
+            state
+                .splitter()
+                .withReader(part -> state.router().getCutoffs().readEach(time, part))
+                .readKeys(keys));
+  }
+
   /** Submits a request that carries no records, and succeeds or fails as a whole. */
   <T> CompletableFuture<T> submitQuery(Function<Router, CompletableFuture<T>> query) {
+    return submitOperation(state -> query.apply(state.router()));
+  }
+
+  private <T> CompletableFuture<T> submitOperation(
+      Function<ClientWorker.State, CompletableFuture<T>> operation) {
     AdmittedCall call = admitCall(readBackpressure, new RecordList(0, 0));
     if (call == null) {
       return CompletableFuture.failedFuture(createOverloadException());
     }
     return call.start(
-            state -> query.apply(state.router()),
+            operation,
             cause -> {
               throw cause;
             })

@@ -169,8 +169,9 @@ public final class CutoffReader {
               });
     }
 
+    /** As in a live read, the keys that follow an excess of the size limit fail. */
     void addRecords(RecordBatch reply, ArrayDeque<Integer> indexes) {
-      if (records.getByteCount() + reply.getByteCount() > config.maxResultBytes()) {
+      if (records.getByteCount() > config.maxResultBytes()) {
         throw ReadResult.createSizeFailure(config.maxResultBytes());
       }
       for (int index = 0; index < reply.getCount(); index++) {

@@ -15,7 +15,9 @@ import io.lumen.client.LumenException;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.http.Browser;
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
+import io.lumen.routing.ReadResult;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -34,11 +36,14 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -103,6 +108,39 @@ class CutoffIT extends ClusterTestBase {
     startAndWait();
     followGuide(time);
     runCommand("get", "--cutoff", time, "meter-0").assertFailure("there is no cut-off");
+  }
+
+  @Test
+  void splitsABatchWithTooManyKeysOrTooLargeAResult() {
+    startCluster(3);
+    int largeKeyCount = ReadResult.MAX_BYTES / Limits.MAX_VALUE_BYTES + 50;
+    int keyCount = 2 * Limits.MAX_REQUEST_RECORDS + 1;
+    List<byte[]> keys =
+        IntStream.range(0, keyCount).mapToObj(it -> toBytes("meter-" + it)).toList();
+    var records = new RecordList();
+    for (int index = 0; index < keyCount - 1; index++) {
+      records.add(
+          keys.get(index), index, new byte[index < largeKeyCount ? Limits.MAX_VALUE_BYTES : 1]);
+    }
+    waitUntil(() -> ACKNOWLEDGED.containsAll(client.putAll(records)));
+    Instant time = createCutoff();
+    CutoffView cutoff = client.getCutoff(time);
+    assertThatThrownBy(() -> cutoff.getAll(keys)).isInstanceOf(AdminClient.RefusedException.class);
+    waitUntil(() -> Instant.now().isAfter(time));
+    runCommand("cutoff", "close", time).assertSuccess();
+
+    List<Optional<Reading>> readings =
+        await()
+            .atMost(TIMEOUT)
+            .ignoreException(LumenException.class)
+            .until(() -> cutoff.getAll(keys), _ -> true);
+
+    assertThat(readings.getLast()).isEmpty();
+    assertThat(readings.subList(0, keyCount - 1))
+        .map(reading -> reading.orElseThrow().sequence())
+        .isEqualTo(LongStream.range(0, keyCount - 1).boxed().toList());
+    assertThat(readings.subList(0, largeKeyCount))
+        .allMatch(reading -> reading.orElseThrow().value().length == Limits.MAX_VALUE_BYTES);
   }
 
   /** Returns its time. If the command took too long for that time, the lead doubles. */
