@@ -38,7 +38,7 @@ final class MirrorCommand implements Callable<Integer> {
   /**
    * Linux's default socket buffers limit a connection to about 35 MB/s at a round trip of 80 ms.
    */
-  private static final int SOURCE_CLIENT_COUNT = 3;
+  private static final int SOURCE_CLIENT_COUNT = 4;
 
   @Spec CommandSpec command;
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record FeedProgress(List<Part> parts, @Nullable Target target) {
   /** Enough pages are then in flight for a link with a long round trip. */
-  static final int PART_COUNT = 64;
+  static final int PART_COUNT = 128;
 
   private static final long MAX_FILE_BYTES = 16 << 20;
   private static final ObjectMapper JSON =

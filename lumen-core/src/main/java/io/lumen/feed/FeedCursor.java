@@ -34,9 +34,10 @@ final class FeedCursor {
 
   /**
    * A busy feed keeps this many intervals. One would make each round repeat what had changed while
-   * the last one was running.
+   * the last one was running. Each costs a round at least one listing, and so up to two round
+   * trips.
    */
-  private static final int BUSY_INTERVAL_COUNT = 16;
+  private static final int BUSY_INTERVAL_COUNT = 8;
 
   private final FeedFilter filter;
   private final long clusterId;
