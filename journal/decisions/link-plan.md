@@ -67,3 +67,17 @@ Printing the coordinator's queues showed the two defects behind the first table'
 700 clients in one JVM with 1.4 CPUs (`races/new-clients-collapse.py`) still fail: 144,152 requests, and 58% goodput from second 25, in one run with 75 nodes on the same 6 CPUs, and with the defect.
 Their 700 event loops took 0.7 CPUs throughout, and the handshakes 0.5. The compilers got under 0.05 beside 1,400 threads. Late replies then opened 13,000 connections, where 5,400 carry data.
 The remedy is threads that the clients of a JVM share, which was not built.
+
+## Links before the first request
+
+The overload tests ran without deferral. With it, 10 of their 20 cases with many clients failed: goodput of 9 to 57% of the capacity, shares from 0.62 to 1.26, and 2,702 failures in a pause of all nodes. All 200 clients forwarded through one seed,
+although they had connected to idle nodes. **The number of clients does not tell whether handshakes are affordable.**
+
+- The reply to `HELLO` now says whether at most four other handshakes are in progress. If so, and the node does not pace it, a TLS client of at most 32 nodes connects to that node's co-replicas as soon as the node has 12 clients. Otherwise it defers as before.
+- Doing that only at the handshake failed three cases of `FairShareTest`: the first 11 clients saw too few others, and deferred later.
+- The client's own handshake time was rejected as the signal, on paper: in a new JVM it is long at any node.
+
+`TlsFairShareTest`, `TlsManyClientsOverloadTest`, `ClusterPauseTest` and `ClientStormTest` pass with unchanged limits. A paused seed then costs such a client under 100 ms in the simulator, instead of 2 s.
+
+**What remains.** Simulated handshakes are free, so those tests cover clients that connect to nodes with spare CPU. Clients that meet a backlog still defer, and miss the limits (`OpenOverloadBugsTest`). In a larger cluster, a stalled home still costs
+a new client up to 2 s: a client that is short of CPU sees every home as stalled, so an earlier link is not safe without a run on many machines.

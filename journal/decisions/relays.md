@@ -219,3 +219,19 @@ With 1,000 clients the write p99 rose from 0.4 to 2.3 s at second 9 on nearly al
 and two of them got half of their copies, so senders may stay too long with such a coordinator. Writes that wait for an earlier one of their key are another guess.
 
 One lead for the late tail of 1,000 clients remains: reads did not have it, and `bench` sends 1% of its writes to 16 meters of each client by default. A run with `--hot-percent 0` would tell.
+
+## The first 3 s of 1,000 clients
+
+The run above recorded no kinds of errors, so its cause is inferred. One load machine, with less CPU, shows errors in the same seconds: 25 new TLS clients in a new JVM on one CPU, 20,000 writes/s, and 75 warm small nodes on four other CPUs of a Xeon VM.
+
+    lumen-experiments/scripts/measure_new_clients 0-3 4 NEW/bin/lumen OLD/bin/lumen NEW/bin/lumen ...
+
+A client opened its relay links at its first request. Those handshakes and the cold JVM left almost nothing acknowledged for 3 s, and the backlog then expired. Now **an idle TLS client opens those links within a second of connecting.**
+Its first 32 records would open most of them anyway. Alternating runs, with the load 10 s after the JVM's start:
+
+| Client | `TIMEOUT` and `UNAVAILABLE` | `OVERLOADED` | Writes acknowledged in the first 3 s |
+|---|---|---|---|
+| 0f5d54d | 13,332; 7,444; 16,507 | 9,459; 14,165; 21,803 | 330; 133; 295 |
+| With early links | 1,020; 524; 1,240 | 13,410; 4,672; 13,736 | 3,002; 7,972; 6,899 |
+
+**It gains nothing for a client that sends at once**, or after more than 30 s, when unused links have closed. `bench --start-at` leaves such idle time, so report runs with and without it. The remaining errors are probably the JVM's compilation on that one CPU; it was not profiled.
