@@ -70,7 +70,7 @@ The remedy is threads that the clients of a JVM share, which was not built.
 
 ## Links before the first request
 
-The overload tests ran without deferral. With it, 10 of their 20 cases with many clients failed: goodput of 9 to 57% of the capacity, shares from 0.62 to 1.26, and 2,702 failures in a pause of all nodes. All 200 clients forwarded through one seed,
+The overload tests ran without deferral. With it, 10 of their 13 cases with 200 clients failed: goodput of 9 to 57% of the capacity, shares from 0.62 to 1.26, and 2,702 failures in a pause of all nodes. All 200 clients forwarded through one seed,
 although they had connected to idle nodes. **The number of clients does not tell whether handshakes are affordable.**
 
 - The reply to `HELLO` now says whether at most four other handshakes are in progress. If so, and the node does not pace it, a TLS client of at most 32 nodes connects to that node's co-replicas as soon as the node has 12 clients. Otherwise it defers as before.
