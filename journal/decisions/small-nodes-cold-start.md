@@ -49,4 +49,7 @@ The second run before, the last but one row and the last run were side by side. 
 `AOTCompileEagerly` alone queues 5,500 methods, and the compiler scans its queue for each: over half of its 4.1 s. With `-Xbatch` the queue stays short. A thread then waits for each later compilation, which is about 300 methods under the first load.
 Lower priorities gave the client no more CPU on this kernel.
 
+250 nodes on 8 CPUs then had no error, a write p50 of 114 ms and a p99 of 987 ms, in one run. The first second's p99 was 3.1 s, and those after second 20 were 0.1 to 0.5 s.
+Seconds 10 to 15 had 0.9 to 1.3 s; `bench` then reads every node's metrics, and pauses the first node.
+
 **The price:** a start takes 2.3 instead of 1.3 CPU-seconds, and the resident set is 118 instead of 105 MiB. Without the AOT cache, the thresholds are the JVM's again, so such a node stays in the interpreter for longer.

@@ -12,3 +12,17 @@ a99c34ce, on CPUs of their own, beside a little other work. Each script is `lume
 | `new-clients-collapse`, once | Fails. The clients could no longer open their credentials files, as when their JVM ran out of descriptors before. |
 
 A rolling upgrade from 358eb0c to that commit passed, with 480,000 writes.
+
+## Release 0.4.0
+
+90f76952, or the commit before its huge pages, on CPUs of their own of a busy 32-core Xeon VM. No run had a wrong answer.
+
+| Script | Result |
+|---|---|
+| `many-clients-cpu-bound-nodes`, once, with the first of the new links | Passes: 99% goodput from second 20. 2,960 `OVERLOADED` in the first 10 s, and no other failure. Its clients connect before the limit applies. |
+| The same, with the limit before they connect, four at a time | Passes: 100%, with 2,830 `OVERLOADED` in the first 15 s. 200 simultaneous handshakes were not run. |
+| `cold-cluster-fails-requests`, four times | Passes, with no failure. 0f5d54d had 12 in one run. |
+| `new-clients-collapse`, once | Fails: 31,749 failures in the first 25 s, 97% of them `UNAVAILABLE`. Then 100% goodput and no failure. |
+
+The stress tester's five original scripts passed, once each: its versions of `many-clients-cpu-bound-nodes` and `new-clients-collapse` (which judges only from second 25), `slow-rack-uplink-fails-requests`,
+and, on shared CPUs, `recurring-pauses-evict-node` and `pause-in-each-burst-makes-node-slow`.

@@ -15,4 +15,6 @@ and handshakes up to a fifth. Goodput rose steadily, and new connections fell fr
 **Why it stays.** Requests that exceed the CPU for 25 s cannot meet a deadline of 5 s. A warm-up before the first vote would move that work, but the small profile omits it
 to stay within its memory, and the AOT cache [did not remove the errors](../../decisions/warm-start.md#hundreds-of-small-nodes-on-one-machine). No further fix was tried.
 
-**Test.** `stress/cold-cluster-fails-requests` is expected to fail.
+**Later.** [Compilation during the start](../../decisions/small-nodes-cold-start.md) made `races/cold-cluster-fails-requests` pass. Loads near the CPU limit [still fail](../../measurements/overload-after-the-router.md#release-040).
+
+**Test.** `OpenOverloadBugsTest.coldNodesFailRequests`, in which a lower CPU share stands for the cold JVM.

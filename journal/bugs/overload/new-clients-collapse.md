@@ -41,4 +41,4 @@ locks: one dump had 297 in the class loader. Only threads that the clients share
 The fleet's run with 1,000 clients was not repeated.
 
 **Tests.** `ReloadingSupplierTest.stalledReadDoesNotBlockAnotherThread`, `ClientConnectTest.idleClientRunsFewTasks` and
-`RelayTest.clientPostponesItsSpareLinksAfterSlowHandshakes`. `stress/new-clients-collapse` is expected to fail.
+`RelayTest.clientPostponesItsSpareLinksAfterSlowHandshakes`. `races/new-clients-collapse` and `OpenOverloadBugsTest.coldClientsFailRequests` are expected to fail.
