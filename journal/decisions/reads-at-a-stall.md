@@ -8,7 +8,7 @@ The workers also ran at a load that one event loop handles.
 ## Where a read's time goes
 
 From the second pause on, the two other homes differ on a tenth of the keys, so most calls need a write-back. Such a call takes 11 to 16 ms, against 4 ms otherwise.
-Its p99 is 18 to 21 ms on a calm host. The rest of the tail came from **the first 40 ms of each pause**: 1.2% of a pause's reads took over 25 ms there, which alone decides a p99.
+Its p99 is 18 to 21 ms on a calm host. The rest of the tail came from **the first 80 ms of each pause**: 1.2% of a pause's reads took over 25 ms there, which alone decides a p99.
 
 Senders avoid the homes that were paused last, so with rotating pauses every read and every forwarded read prefers the home that is paused next. A read then waited for it up to three times:
 
@@ -30,9 +30,10 @@ Server cores exclude the compiler, and differences below 0.03 are noise. The rea
 |---|---|---|
 | As before | 0, 0, 18, 28, 28, 28, 29, 29, 30, 30, 31, 34, 34, 40, 50 | 1.72; 1.80 |
 | The first two changes | 4, 15, 29, 29, 29, 36 | 1.69; 1.83 |
-| **All three** (shipped, with the node's first read added later) | 1, 2, 2, 2, 3, 3, 3, 4, 4, 5, 7, 9, 9, 13, 24 | 1.73; 1.81 |
+| **All three** (shipped, with the node's first read added later) | 1, 2, 2, 3, 3, 3, 4, 4, 5, 7, 9, 9, 13, 24 | 1.73; 1.81 |
 
 The first two gain nothing by themselves, because the read then waits at the next coordinator. The third was not measured alone.
+It makes a coordinator with frequent write-backs read three homes instead of two, whose cost on a large forwarded fleet was not measured.
 
 | Workers start this far behind | Server cores | Of which workers | Write p99 in a pause, ms |
 |---|---|---|---|
@@ -40,7 +41,16 @@ The first two gain nothing by themselves, because the read then waits at the nex
 | **20 ms** (shipped) | 1.69; 1.79 | 0.019; 0.024 | 14.6; 14.8 |
 | 100 ms | 1.71; 1.81 | 0.006; 0.010 | 14.3; 13.9 |
 
-So the workers cost 2%, and do not explain the runs of 2d60cc09 that were a quarter slower than the best. The detector still counts elapsed time, so steal time starts them as before, 14 ms later.
+So the workers cost 2%, and do not explain the runs of 2d60cc09 that were a quarter slower than the best. The detector still counts elapsed time, so steal time should start them as before, 14 ms later; that was not run.
+
+Saturated nodes lose nothing. b3732374 alternated with its parent on the idle EPYC VM, without an AOT cache, and with under 0.2 s of steal time:
+
+    with_ram_disk measure_cores --rounds 1 --warmup 13 --duration 6 --rate 0 BUILD/bin/lumen
+
+| Build | M writes/s | Thousands per server CPU-second | Write p99; read p99, ms |
+|---|---|---|---|
+| Parent | 3.89, 4.08, 3.99 | 492, 515, 510 | 25, 24, 25; 33, 31, 33 |
+| b3732374 | 4.07, 3.75, 4.36 | 529, 488, 577 | 25, 29, 23; 32, 34, 30 |
 
 ## What lost
 
@@ -57,7 +67,7 @@ So the workers cost 2%, and do not explain the runs of 2d60cc09 that were a quar
 
 **The goals for CPU and for the median exclude each other.** Commits of 1 MiB would give about 0.52 times the write p50 of 358eb0c, where the goal is 0.55, for 5% more server CPU. CPU is the headline, and further from its goal.
 
-Two other methods failed. Two clusters side by side on 16 CPUs each met up to 165 s of steal time, and four of ten runs fell seconds behind. Phases on a shared VM did the same.
+Two other methods failed. Two clusters side by side on 16 CPUs each met up to 165 s of steal time, and four of the eight runs with a result fell seconds behind. Phases on a shared VM did the same.
 
 ## What stands in the way
 
