@@ -234,4 +234,11 @@ Its first 32 records would open most of them anyway. Alternating runs, with the 
 | 0f5d54d | 13,332; 7,444; 16,507 | 9,459; 14,165; 21,803 | 330; 133; 295 |
 | With early links | 1,020; 524; 1,240 | 13,410; 4,672; 13,736 | 3,002; 7,972; 6,899 |
 
+With two CPUs for the JVM, and 90f76952 as the new client. The nodes were still warming up, and each new run followed an old one, which favours it:
+
+| Start of the load | Errors, 0f5d54d | Errors, new | First second's write p99, s: 0f5d54d | New |
+|---|---|---|---|---|
+| After 10 s | 3; 648; 0 | 0; 0; 0 | 4.6; 5.3; 3.7 | 2.5; 1.7; 1.0 |
+| Once the last client has connected | 5,665; 7,594; 7,483 | 4,449; 2,135; 1,928 | 6.9; 6.8; 7.6 | 6.8; 6.9; 6.2 |
+
 **It gains nothing for a client that sends at once**, or after more than 30 s, when unused links have closed. `bench --start-at` leaves such idle time, so report runs with and without it. The remaining errors are probably the JVM's compilation on that one CPU; it was not profiled.

@@ -53,3 +53,25 @@ Lower priorities gave the client no more CPU on this kernel.
 Seconds 10 to 15 had 0.9 to 1.3 s; `bench` then reads every node's metrics, and pauses the first node.
 
 **The price:** a start takes 2.3 instead of 1.3 CPU-seconds, and the resident set is 118 instead of 105 MiB. Without the AOT cache, the thresholds are the JVM's again, so such a node stays in the interpreter for longer.
+
+## At full size: the goal is still missed
+
+One run of `measure_small_nodes` with a215c22d, on an otherwise idle 32-core EPYC VM with the logs on its disk. The old build was not run there; its run was on a Xeon.
+
+| | 2d60cc09 | a215c22d | Goal |
+|---|--:|--:|--:|
+| Errors in the first 10 s; later | 14,703; 130 | **7,188**, all due in the first 4 s; 0 | 0; 0 |
+| Write p50; p99, s | 0.96; 5.4 | 0.92; **2.6** | p99 under 1 |
+| Cores of the nodes; a commit, ms | 28; 15 | 25; 44 | |
+| Start, s; private MiB of a node | 117 | 216; 71 | 300 |
+
+It reached 54,000 writes/s, with no wrong answer and no `DOWN` verdict. From second 20, the nodes' event loops took 14 cores, the log writers 3.5, the heartbeats 3.2 and the compilers 0.9.
+
+**What stands in the way** is no longer the nodes' compiler, which took 3.6 ms/s in the first 10 s. The small runs did not predict these two:
+
+- **The client's one I/O thread is saturated by waiting for a CPU.** In the first 20 s it ran for 24% of the time, and waited in the run queue for 72%. The client adds a thread only above a CPU load of 85%.
+  All of `bench` got 0.7 to 0.8 cores, of which reading the nodes' usage and metrics took a quarter or more. A guess, not tested: the kernel's autogroups give `bench` the weight of one node, because each node has its own session.
+  The script's sampler shares the session of `bench`, and reads about 30,000 files as the load begins, so it may have added errors.
+- A commit took 44 ms, with 1,000 logs on one disk. No second had a p99 under 1 s, except the last partial one.
+
+To try next: run `bench` on CPUs that the nodes do not use, to separate the two; and count the run queue delay in `WorkerCount`.

@@ -24,5 +24,8 @@ A rolling upgrade from 358eb0c to that commit passed, with 480,000 writes.
 | `cold-cluster-fails-requests`, four times | Passes, with no failure. 0f5d54d had 12 in one run. |
 | `new-clients-collapse`, once | Fails: 31,749 failures in the first 25 s, 97% of them `UNAVAILABLE`. Then 100% goodput and no failure. |
 
+New nodes still fail requests near their CPU limit: the warm-up of `measure_new_clients`, on 75 new TLS nodes with 4 CPUs, had 28,969 errors in 8 s, and the same load on warm nodes 1,928 to 4,449.
+[1,000 new nodes](../decisions/small-nodes-cold-start.md#at-full-size-the-goal-is-still-missed) had 7,188.
+
 The stress tester's five original scripts passed, once each: its versions of `many-clients-cpu-bound-nodes` and `new-clients-collapse` (which judges only from second 25), `slow-rack-uplink-fails-requests`,
 and, on shared CPUs, `recurring-pauses-evict-node` and `pause-in-each-burst-makes-node-slow`.
