@@ -499,6 +499,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [An idle router refused new keys for homes that were no longer full](bugs/routing/idle-router-remembers-full-homes.md): fixed
 - [Requests waited for a home that was known to be unresponsive](bugs/routing/requests-wait-for-an-unresponsive-home.md): fixed
 - [A Java scan failed unless the client reached two homes](bugs/routing/scan-needs-links-to-two-homes.md): fixed
+- [The send interval starved one queue of a replica set](bugs/routing/send-interval-starves-a-queue.md): fixed
 - [A sender waited until its deadline for a relay that received nothing](bugs/routing/sender-waits-for-a-half-reachable-relay.md): fixed
 
 ## bugs/security

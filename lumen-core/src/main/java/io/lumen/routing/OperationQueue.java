@@ -135,6 +135,11 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     return unsent.getByteCount();
   }
 
+  /** Returns for how long a batch has waited since this queue's last send. There must be one. */
+  long getUnsentWaitNanos(long nowNanos) {
+    return Math.min(nowNanos - unsent.getFirst().startNanos, nowNanos - lastSendNanos);
+  }
+
   long getLastSendNanos() {
     return lastSendNanos;
   }

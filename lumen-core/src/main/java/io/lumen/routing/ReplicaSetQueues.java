@@ -58,7 +58,8 @@ final class ReplicaSetQueues {
 
   /**
    * Returns whether the queue has batches that fill a packet, or can share that of another queue,
-   * or have waited for the interval that their node grants.
+   * or have waited for the interval that their node grants. The sends of other queues, which may
+   * have a shorter interval, delay a batch by one interval at most.
    */
   private boolean maySendBatches(OperationQueue queue, long nowNanos) {
     long unsentBytes = queue.getUnsentBytes();
@@ -70,7 +71,8 @@ final class ReplicaSetQueues {
       idleNanos =
           other == null ? idleNanos : Math.min(idleNanos, nowNanos - other.getLastSendNanos());
     }
-    return idleNanos <= 0 || idleNanos >= queue.getSendIntervalNanos();
+    return idleNanos <= 0
+        || Math.max(idleNanos, queue.getUnsentWaitNanos(nowNanos)) >= queue.getSendIntervalNanos();
   }
 
   /** Returns the time that a tick should resolve: the shortest latency or granted interval. */
