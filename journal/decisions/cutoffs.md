@@ -75,7 +75,7 @@ The same load and CPUs as above, on a busier machine. Each row is one run, with 
 **With no open cut-off**, `AlternatingBenchmark` (2 M keys, 15 cycles, the log in memory) gave 285 and 287 ns for each overwrite. Two builds without the hook's checks and the highest time gave 291 and 286 ns.
 No cluster was compared that way, nor with and without the new profiles.
 
-## Goals still missed
+## The first attempts at the closing and the export
 
 | Build | Closing, s | Live export, s | Ratio |
 |---|---|---|---|
@@ -85,13 +85,48 @@ No cluster was compared that way, nor with and without the new profiles.
 | And reused buffers, and hashes for those versions | 21.8; 23.0; 27.2 with 4.4% steal time | 11.0; 10.3; 9.1 to 10.8 | 2.0; 2.2; 2.7 |
 | And two transfers again | 23.2; 20.4 | 10.3; 7.5 | 2.3; 2.7 |
 
-**The closing** misses its goal of 2, and is slower than before. None of these changes gained more than the runs differ. Each loop is two thirds busy: 31% of that reads and sends pages, 24% inserts the result,
+**The closing** missed its goal of 2, and was slower than before. None of these changes gained more than the runs differ. Each loop is two thirds busy: 31% of that reads and sends pages, 24% inserts the result,
 and 16% merges. Every key is read five times, sent four times and inserted three times. Untried: the homes compare a digest of their answers, and each builds the equal partitions locally.
 Without writers' times, most partitions differ in a few keys around T, so that needs a comparison by key.
 
 **An export of 5%** of a cut-off takes 1.5 to 2.1 s, against 4.5 to 7.3 s for all: about 0.33, not 0.2. It took 2.0 to 2.1 s against 4.5 to 4.8 s at 6d7011b8. The AOT training, the parser of one command and
 matching without a copy of the key were measured only together. `lumen cutoff list`, which only starts and connects, takes 0.8 to 0.9 s of the 1.0 s that the goal allows. Each home needed 0.5 s to
 visit its keys, and the new JVM spends 3.6 CPU-seconds compiling. A rare pattern is slower, because one thread searches for the two marked rows.
+
+## The closing and the export in 0.4.0
+
+`LUMEN_HOME=RELEASE lumen-experiments/scripts/measure_cutoff`, with 10 M meters and the setup above, on 8 reserved CPUs of a busy machine. The mean commit took 1.1 to 2.0 ms, and no request failed.
+The rows are in the order of the runs, and each export ran twice. A ratio uses their mean. *After* is f6492eb3 without the later change of read hedging. The third run of 0f5d54da got no CPUs in time.
+
+| Build | Steal time | Closing, s | Live export, s | Ratio (goal 2) | Cut-off export, s | 5% of it, s | Ratio (goal 0.2) | Write p99 in ms: no cut-off; across T |
+|---|---|---|---|---|---|---|---|---|
+| After | 0.1% | 15.2 | 7.8; 7.7 | 1.95 | 4.5; 4.7 | 1.56; 1.55 | 0.34 | 14.0; 16.4 |
+| 0f5d54da | 2.1% | 23.7 | 9.6; 8.7 | 2.59 | 5.8; 6.6 | 1.75; 2.06 | 0.31 | 16.1; 70.2 |
+| After | 1.0% | 16.7 | 9.1; 8.3 | 1.91 | 4.7; 4.4 | 1.62; 1.51 | 0.34 | 27.2; 16.1 |
+| 0f5d54da | 3.9% | 20.8 | 9.3; 8.4 | 2.35 | 5.8; 5.3 | 1.78; 1.92 | 0.33 | 20.9; 60.4 |
+| After | 1.4% | 16.9 | 9.1; 8.4 | 1.93 | 5.1; 4.8 | 1.71; 1.52 | 0.32 | 13.9; 21.8 |
+
+**The closing** just meets its goal. Against the faster export of each run, the ratios are 1.97, 2.00 and 2.01. The old build had more steal time, which flatters the gain.
+Four changes were measured only together. One node's event loop, from one profile of each build (24.9 and 16.4 s):
+
+| Part | Before, s | After, s | Change |
+|---|---|---|---|
+| Inserting the result | 5.1 | 3.4 | A partition's index gets its final size at once, instead of growing eight times. |
+| Reading pages | 4.6 | 3.8 | A page ends at a partition's start, so its limit comes from stored totals. |
+| Merging | 2.8 | 0.8 | A record that equals the next one of the first page needs no hash. |
+| Inserting the backlog | 1.5 | 0.5 | Its steps are eight times as large while a page waits. With the default delay of an hour, no backlog remains. |
+| Network, TLS and the rest | 3.8 | 3.3 | |
+| Idle, with the command's start | 7.1 | 4.6 | |
+
+What remains is one thread for each node that visits 20 M records and inserts 10 M. The workers could do both, by partition.
+
+**The export of 5%** still misses its goal. It now uses one client instead of four, which shortened it by about 0.3 s, and the full export by about 1 s; the steal time differed too.
+The goal allows 0.95 s. An export of no key takes 0.84 s with one client: 0.45 s for the JVM and the parser, and the rest for TLS and the connection. Each home then needs 0.4 s to visit its keys.
+So 0.2 needs a faster start *and* a parallel scan. The AOT cache lacks picocli, probably for its old class files. C1 alone, the parallel collector, a larger heap, no verification,
+and a parallelism of 4 to 32 were each within the noise of 1.6 to 2.3 s.
+
+**Unexplained:** the tarball of 0f5d54da had a p99 across T of 57 to 70 ms in three runs, from its first second, and the later ones 16 to 22 ms in four. These changes do not touch that path.
+Each tarball has its own AOT training, so the goal for that p99 may depend on the training run.
 
 ## Wrong guesses
 
