@@ -129,6 +129,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Paced against immediate commits and flushes](measurements/pacing.md): current
 - [Valkey and Cassandra on the standard run](measurements/peers.md): current
 - [Power cuts and aligned bursts on 30 machines](measurements/power-cut-runs.md): current
+- [The goals of recovery, dashboards and the mirror at release 0.4.0](measurements/recovery-and-dashboard-goals.md): current
 - [The regression tests on the faulty commits](measurements/regression-tests.md): current
 - [Performance of the interfaces, in release 0.2.0](measurements/release-0.2.0-interfaces-performance.md): current
 - [Lumen, Valkey Cluster and Cassandra, in release 0.2.0](measurements/release-0.2.0-peers.md): current

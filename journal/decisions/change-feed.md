@@ -17,11 +17,11 @@ Three parts differ from the reviewed design:
 
 | Reviewed design | Built | Why |
 |---|---|---|
-| Ask two homes | Ask all, and wait 40 ms or one more round trip for the last | The third home's commit would stay 0, so the first pause of 2 s would repeat the whole table. Advancing it without its list breaks F3: a write on A and C that reaches A after A's scan is then listed by neither B nor C. The price is one more list of version entries. |
+| Ask two homes | Ask all, and wait 100 ms or one more round trip for the last | The third home's commit would stay 0, so the first pause of 2 s would repeat the whole table. Advancing it without its list breaks F3: a write on A and C that reaches A after A's scan is then listed by neither B nor C. The price is one more list of version entries. |
 | A read that includes the listed version, and a write-back | A plain read. If it finds a lower version, that home's commit stays. | Such a version is not acknowledged, so F3 does not need it yet. A consumer with the read role then writes nothing. Until repair spreads the version, that interval repeats. |
 | All pages of a round use the disks and commits of the first, and restart if one changes | Each page stores its own commits, and neighbours merge by their minimum | Lower commits only cause repeats, so there is no state of a round, and nothing to restart. |
 
-With one interval for each range, a consumer that polls without a pause would get every change 1.5 times on average, by calculation: the next round lists from the first page's commit. So a busy feed keeps 16 intervals.
+With one interval for each range, a consumer that polls without a pause would get every change 1.5 times on average, by calculation: the next round lists from the first page's commit. So a busy feed keeps 8 intervals.
 
 `RECOVERED` names the ranges that have changed since the cursor's epoch, if a recovery has ended since. The ring keeps no more, so that can be more than was recovered.
 
@@ -84,5 +84,31 @@ A mirror at the source's site, whose writes cross the long link, was not run.
 
 **Other consumers**, on contended CPUs, with 8-byte values: one `METER.CHANGES` cursor read 330,000 to 500,000 records/s, at 2.5 to 3.9 µs of the nodes' CPU for each.
 `lumen watch` printed 2 M records in 11.5 s, with its start; over half of its samples format and write the lines.
+
+## Ten million meters
+
+The mirror's figures above had only 2 M meters, whose overwrites shorten a long round. These runs have 10 M, on CPUs of their own in a busy Xeon VM; [the final ones](../measurements/recovery-and-dashboard-goals.md) have the commands.
+
+| Feed, one run each | Cores; without it | Rounds a second | Write p99, ms |
+|---|---|---|---|
+| 0f5d54da | 1.34; 0.76 | 0.6 | 14.5 |
+| Entries are copied by address, from repair's `ChangePage` | 1.40; 0.76 | 0.64 | 15.9 |
+| Also a wait of 400 ms for the last home | 1.26; 0.73 | 0.89 | 13.9 |
+| Shipped: 100 ms, and 8 intervals; three runs | 1.19 to 1.41; 0.71 to 0.80 | 0.93 to 0.95 | 13.6 to 15.8 |
+
+**The cost fell little; the rounds became more frequent.** Copying by address showed no gain in cores, but left one way to list changes instead of two.
+Up to 6% of the listings had ended without their last home, which waited in its queue for up to 80 ms. It then listed those intervals again, and up to a quarter of all keys were read from a quorum; with the longer wait, 3%.
+The price is that a slow home which still answers delays each listing by 100 ms.
+
+What remains on a node, in ms for each round of 300,000 changes: the index scan 70 to 80, the entries 25 to 35, and sending about 25. The writes take 250.
+Merely loading 16.8 M slots takes 22 ms, and the best of seven scan loops took 38 in a microbenchmark. Native addresses in the real loop gained a tenth, and were dropped. Only a list of changed keys, which every write would maintain, avoids the scan.
+
+| Mirror at 500,000 writes/s and 80 ms | Highest rate, records/s | Steady lag |
+|---|---|---|
+| 64 ranges, 3 clients | 607,000 | 22 to 37 s, still falling slowly |
+| 128 ranges, 4 clients | 735,000 | 9.8 to 10.2 s |
+| Also 8 intervals instead of 16; two runs | 794,000 | 5.5 to 7.5 s |
+
+A listing ends with its interval, and takes a second round trip for its disputed keys. So 16 intervals set a round's minimum at about 5 s, and the lag is up to two rounds.
 
 **Tests.** `ChangeFeedTest`, five mutations in `FeedMutationTest`, and `FeedTraffic` in every third seed.

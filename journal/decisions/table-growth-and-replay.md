@@ -54,6 +54,17 @@ In log order, every record missed the cache on its partition's objects. A replay
 
 The rest is flat: page faults and zeroing 15% or more, the JIT compiler 9%, sorting 9%, copying the records into batches 15%.
 
+### Reading ahead
+
+Direct reads have no read-ahead, and the caller waited for them for 37% of a replay. `replay-prefetch.patch` reads 32 MiB ahead on two threads, at the price of one more copy. Alternating runs on a busy Xeon VM:
+
+| Values of 200 bytes | Without, s | With, s | CPU seconds |
+|---|---|---|---|
+| 16 M records, each logged once; 4 CPUs | 5.35, 5.12, 5.40 | 5.05, 4.99, 4.78 | 3% more |
+| 8 M records, each written five times; 3 CPUs | 5.38, 5.61, 6.04 | 5.29, 5.41, 5.49 | 4% more |
+
+The CPUs were the limit there, so 4 to 7% did not justify threads in the recovery. It may gain more where reading takes half of the time, as in the national fleet; that was not run.
+
 ## The overwrite
 
 `AlternatingBenchmark`, 2.5 M keys, as the thread's CPU time relative to the row above:
