@@ -135,6 +135,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Lumen, Valkey Cluster and Cassandra, in release 0.2.0](measurements/release-0.2.0-peers.md): current
 - [Performance on one machine, in release 0.2.0](measurements/release-0.2.0-performance.md): current
 - [Scale, in release 0.2.0](measurements/release-0.2.0-scale.md): current
+- [Upgrade, demo and two-core checks of release 0.4.0](measurements/release-0.4.0-checks.md): current
 - [Release 0.4.0 on the two fleets](measurements/release-0.4.0-fleets.md): current
 - [Three saturated nodes with 4 CPUs each](measurements/saturated-nodes-with-four-cpus.md): current
 - [Seeds before release 0.4.0](measurements/seeds-of-0.4.0.md): current

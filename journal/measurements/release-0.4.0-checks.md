@@ -1,0 +1,36 @@
+# Upgrade, demo and two-core checks of release 0.4.0
+
+Status: current for the commits that it names.
+
+All ran once, on a 32-core Xeon VM that other work kept at load averages of 35 to 150, so the times are no measure of speed.
+
+## Upgrades
+
+    scripts/test-upgrade RELEASE_DIRECTORY...
+
+It passed on c761a634, and on the release's code, c78fc5fa.
+
+| Scenario | From | Result on c78fc5fa |
+|---|---|---|
+| Full stop, while one node stays off and is evicted | 5585528 (0.1.0), 8fcc7be, 0beeb8a (0.2.0), 358eb0c (0.3.0) | All 300 keys read back through every node, with the deletes and resets of the last two. |
+| Node by node, with one rollback, at 2,000 checked writes/s | 358eb0c | 480,000 acknowledged writes, no error, no wrong answer |
+| A disk that a recovery gave up returns | 358eb0c | Both lost keys return. |
+
+## The demo, on c78fc5fa
+
+| Run from | Acknowledged writes | Errors; wrong answers | Wall time |
+|---|---|---|---|
+| A fresh clone, with the build | 1,049,074 | 0; 0 | 98 s |
+| The tarball, outside the checkout and without `JAVA_HOME` | 2,023,127 | 0; 0 | 43 s |
+
+## The manual's commands
+
+The command line's examples ran against a tarball of c761a634, most of them with smaller loads or other addresses. All did what the manual says. Two outputs were wrong, and are fixed:
+`locate` labelled versions `SEQUENCE`, and `abort-change` took the refusal of a read token for a stable ring.
+The steps with `sudo`, systemd and `cryptsetup` were not run; the examples of Kafka and the Redis libraries are left to their tests.
+
+**`fault-test --duration 5m` missed its 80%,** on a build from before 44e24fd5, confined to four CPUs that other work also used, at a load average of 130.
+73% of the writes and 70% of the reads succeeded. Its 27 faults and 1.85 M operations violated no other rule. It was not repeated on idle CPUs, so the share of the machine in that miss is unknown.
+
+The tables of flow control and of the fault scenarios were of earlier releases, and were not measured again. They left the manual, and remain in [overload](overload.md) and [fault-tests](fault-tests.md).
+The manual's times of failure detection are from before 0.3.0, and say so.
