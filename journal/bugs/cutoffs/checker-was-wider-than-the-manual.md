@@ -16,8 +16,8 @@ Seed 91015 failed wrongly, because its conflict was in a key of the life-cycle c
 
 The comparison showed two omissions in the manual, which are corrected:
 
-- A rejecting home that abstains, or whose page is 2 s late, counts like a lost one.
+- A rejecting home that abstains counts like a lost one. So did one whose page was 2 s late, until [the closing waited for it](losing-value-entered-the-cutoff.md#what-remains).
 - One abstention fails a cut-off if another home is lost, or `DOWN` while a new home copies (seeds 81049 and 81111).
 
-It is still wider in three points. "Does not fit" and the cause of an abstention are not compared with the nodes' capacity. Any impairment of a home or its links during the closing counts as a late page.
+It is still wider in two points. "Does not fit" and the cause of an abstention are not compared with the nodes' capacity.
 And for a rejecting home that has left the ring, a fault of any home of the partition counts, because the checker does not follow which one has copied the rejection.

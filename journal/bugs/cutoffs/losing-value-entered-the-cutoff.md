@@ -30,6 +30,10 @@ Each execution leaves the homes in the same state as one in which x was acknowle
 |---|---|
 | A takes x, and B rejects it. C gets it after a higher version, so for C it is a late reading. | The replies of A and C reach the router before that of B: `SUPERSEDED`. [Two ways into this case are closed](rejected-value-arrives-late.md). |
 | Only B has rejected x, C has overwritten y, and B is then lost. | y was never written, and A and B saved x. To tell them apart, C must keep every version after T, which is the history that Lumen does not store. |
-| The same, but B abstains, or its page is 2 s late. | The same. Waiting for a late page would need every home whenever one alone has a key's highest answer. Without writers' times most pages have such a key, so one hung or half-reachable node would block every bill. |
+| The same, but B abstains, is `DOWN`, or leaves the ring while its pages are 2 s late. | The same. A copy cannot wait for a late page, because its ring change may be the one that evicts that home. |
+
+A closing's page that was 2 s late was first listed here too, because waiting needs every running home whenever one alone has a key's highest answer, and without writers' times most pages have such a key.
+A review showed that a pause of 4 s then changed a bill. A pause may cost time but no right answer, so the closing now waits (`waitsForTheOnlyRejectingHomeWhileItRuns`). The price is that a slow or half-reachable
+home delays it, until that home answers, is stopped or is evicted.
 
 A value that timed out and met no rival may enter the cut-off once a higher version is stored. That is correct: it is then a late reading.

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param conflicts the records for the conflict space
  * @param hasTie whether the earlier arrival has decided between two values of one version
+ * @param hasSingleVoterAnswer whether a key's highest answer is that of one voter, which a further
+ *     home may have rejected
  * @param undecidedKey a key that {@code records} omits because only a further home can decide its
  *     answer, or null if there is none
  */
@@ -16,4 +18,5 @@ record MergedPage(
     ByteBuffer records,
     ByteBuffer conflicts,
     boolean hasTie,
+    boolean hasSingleVoterAnswer,
     byte @Nullable [] undecidedKey) {}

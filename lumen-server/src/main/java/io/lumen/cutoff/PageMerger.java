@@ -104,7 +104,8 @@ final class PageMerger {
     for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
       addRecords(pages.get(pageIndex), 1 << pageIndex);
     }
-    if (hasSingleVoterAnswer()) {
+    boolean hasSingleVoterAnswer = hasSingleVoterAnswer();
+    if (hasSingleVoterAnswer) {
       for (Page page : pages) {
         ByteBuffer entries = page.laterVersions();
         for (int offset = 0; offset < entries.limit(); offset += LaterVersions.ENTRY_BYTES) {
@@ -120,7 +121,8 @@ final class PageMerger {
         Records.appendCopy(merged, winner.buffer, winner.offset);
       }
     }
-    return new MergedPage(end, merged.toBuffer(), conflicts, hasTie, undecidedKey);
+    return new MergedPage(
+        end, merged.toBuffer(), conflicts, hasTie, hasSingleVoterAnswer, undecidedKey);
   }
 
   /** The homes list mostly equal records in the same order, which then need no hash. */

@@ -195,7 +195,10 @@ final class Transfer {
 
   private void mergePages(PageFetch current) {
     MergedPage merged = computeMergedPage(current);
-    if ((merged.hasTie() && quorum.awaitsRunningHome(current))
+    // A copy cannot wait for every rejection, because its ring change may evict the silent home.
+    boolean needsEveryHome =
+        merged.hasTie() || (kind == Kind.COMPUTE_RESULT && merged.hasSingleVoterAnswer());
+    if ((needsEveryHome && quorum.awaitsRunningHome(current))
         || (merged.undecidedKey() != null && quorum.awaitsDecidingHome(current))) {
       return;
     }
@@ -214,7 +217,7 @@ final class Transfer {
     long end = findMinEnd(pages, current);
     boolean hasAbstention = pages.size() < current.getPages().size();
     if (kind == Kind.COPY_RESULT) {
-      return new MergedPage(end, pages.getFirst().records(), Frame.EMPTY_BODY, false, null);
+      return new MergedPage(end, pages.getFirst().records(), Frame.EMPTY_BODY, false, false, null);
     } else if (kind == Kind.COMPUTE_RESULT || pages.isEmpty()) {
       return PageMerger.computeResult(pages, end, hasAbstention);
     }

@@ -46,10 +46,6 @@ final class CutoffChecker implements NodeListener {
     boolean wasClosed;
     boolean hasFailed;
     final Set<Long> abstainingDiskIds = new HashSet<>();
-
-    /** Those that a fault may have kept from answering during the closing. */
-    final Set<Long> impairedDiskIds = new HashSet<>();
-
     final Map<Meter, Answer> answers = new HashMap<>();
   }
 
@@ -114,9 +110,6 @@ final class CutoffChecker implements NodeListener {
         if (!history.wasClosed) {
           history.wasClosed = true;
           cluster.getRunningNodes().forEach(it -> values.inspectLiveRecords(it, cutoff.time()));
-          cluster.getRings().getLatest().getMembers().stream()
-              .filter(member -> isImpairedSince(member, history.closingStartNanos))
-              .forEach(member -> history.impairedDiskIds.add(member.diskId()));
         }
       }
       case FAILED -> {
@@ -128,20 +121,6 @@ final class CutoffChecker implements NodeListener {
       }
       default -> {}
     }
-  }
-
-  private boolean isImpairedSince(Member member, long sinceNanos) {
-    SimulatedNode node = cluster.getNode(member);
-    NodeHealth health = cluster.getAvailability().getHealth();
-    return !health.isHealthySince(node, sinceNanos)
-        || !health.isVotingSince(node, sinceNanos)
-        || cluster.getRunningNodes().stream()
-            .filter(peer -> !peer.equals(node))
-            .anyMatch(
-                peer ->
-                    !cluster
-                        .getNetwork()
-                        .isHealthySince(peer.getAddress(), node.getAddress(), sinceNanos));
   }
 
   /** Returns whether the cause that {@code cutoff} names has occurred, at the homes it concerns. */
@@ -300,10 +279,7 @@ final class CutoffChecker implements NodeListener {
   }
 
   private boolean mayLackPage(long diskId, long time, long sinceNanos) {
-    History history = getHistory(time);
-    return wasDownOrLost(diskId, sinceNanos)
-        || hasAbstained(diskId, history)
-        || history.impairedDiskIds.contains(diskId);
+    return wasDownOrLost(diskId, sinceNanos) || hasAbstained(diskId, getHistory(time));
   }
 
   private boolean wasDownOrLost(long diskId, long sinceNanos) {

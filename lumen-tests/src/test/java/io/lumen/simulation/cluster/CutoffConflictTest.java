@@ -48,7 +48,11 @@ class CutoffConflictTest {
   }
 
   private void replaceSecondNode() {
-    script.cluster.addNode(script.b.getRack()).start();
+    replaceSecondNode(script.cluster.addNode(script.b.getRack()));
+  }
+
+  private void replaceSecondNode(SimulatedNode newNode) {
+    newNode.start();
     script.runFor(15_000);
     script.cluster.waitUntilStable();
     script.cluster.getOperator().remove(script.b);
@@ -139,11 +143,23 @@ class CutoffConflictTest {
 
   /** Expected to fail: passes while this known issue exists. */
   @Test
-  void keepsARejectedValueIfTheOnlyRejectingHomeDoesNotAnswer() {
+  void keepsARejectedValueIfTheOnlyRejectingHomeLeavesWithoutAnswering() {
     overwriteRejectedValue();
+    SimulatedNode newNode = script.cluster.addNode(script.b.getRack());
     script.blockFetchesTo(script.b);
+    replaceSecondNode(newNode);
 
     closeAndExpect("loser");
+  }
+
+  @Test
+  void waitsForTheOnlyRejectingHomeWhileItRuns() {
+    overwriteRejectedValue();
+    List<FrameRule> rules = script.blockFetchesTo(script.b);
+
+    script.closeDuring(() -> script.holds.release(rules));
+
+    assertThat(script.read()).isEqualTo("early");
   }
 
   /** The first write covers the others, and the third one then waits for the second. */
