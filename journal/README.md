@@ -439,6 +439,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Two seeds fail P9 after a catch-up on a full disk](bugs/restart/omission-outlasts-a-full-disk.md): fixed
 - [After partial restarts, the cluster did not form without its seed](bugs/restart/partial-restart-forgets-addresses.md): fixed
 - [A copy of a disk that voted on some replica sets was no evidence against its original](bugs/restart/partly-voting-copy-is-exempt.md): fixed
+- [A connection reset restarts the timeout for a missing witness](bugs/restart/reset-restarts-the-witness-timeout.md): open
 - [A node that restarts at an address that cannot reach a co-replica does not vote](bugs/restart/restart-at-blocked-address-does-not-vote.md): open
 - [A restart beside a home with blocked TCP left two healthy homes without a quorum](bugs/restart/restart-beside-blocked-home.md): fixed
 - [A restart beside a home that sends but does not receive left their keys unavailable](bugs/restart/restart-beside-one-way-partition.md): open

@@ -139,6 +139,27 @@ class OpenBugsTest extends RawRecordFixture {
         });
   }
 
+  /** One witness is stopped. In the control, the restarted node keeps its connections. */
+  @Test
+  void connectionResetRestartsTheWitnessTimeout() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          getNode(2).kill();
+          getNode(0).kill();
+          getNode(0).start();
+          runForSeconds(1);
+          for (int index = 0; index < 50; index++) {
+            if (!isControl) {
+              getNode(0).getProcess().resetConnections();
+            }
+            cluster.getSimulation().runFor(MILLISECONDS.toNanos(10));
+          }
+          runForSeconds(1);
+          return !getNode(0).getNode().getVotingState().isVerified();
+        });
+  }
+
   /** A node moves to an address that cannot reach one co-replica. In the control, it can. */
   @Test
   void restartAtABlockedAddressDoesNotVote() {
