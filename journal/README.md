@@ -412,6 +412,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [After a partition, a write that got CONFLICT replaced the saved value](bugs/replication/conflict-replaces-saved-value.md): superseded by majority-value
 - [A write that waited for feature level 4 was overtaken by later ones](bugs/replication/deferred-write-is-overtaken-at-level-4.md): fixed
 - [A duplicate during a join renewed the receive time](bugs/replication/duplicate-renews-receive-time.md): fixed
+- [An empty interval stopped a catch-up](bugs/replication/empty-interval-stops-catch-up.md): fixed
 - [Keys with equal hashes kept a node from catching up](bugs/replication/equal-hash-keys-block-catch-up.md): fixed
 - [Keys with equal hashes were not copied, and were lost with one disk](bugs/replication/equal-hash-keys-lost.md): fixed
 - [Two values with one hash counted as one version](bugs/replication/equal-value-hashes.md): fixed

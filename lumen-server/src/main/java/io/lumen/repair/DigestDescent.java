@@ -130,7 +130,8 @@ final class DigestDescent {
       for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
         Interval child =
             Interval.getChild(parent.interval.from(), parent.interval.to(), childIndex);
-        if (!parent.isDiffering(childIndex)) {
+        // An omitted digest differs even for an empty child, which a request must not name.
+        if (!parent.isDiffering(childIndex) || child.countPositions() == 0) {
           continue;
         }
         if (!isLeaf(parent, child)) {
