@@ -89,6 +89,8 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- A JVM keeps its FreePorts reservations until it exits, so one JVM for all classes could exhaust the range. -->
+          <reuseForks>false</reuseForks>
           <systemPropertyVariables>
             <lumen.checkout>${project.basedir}/..</lumen.checkout>
             <lumen.version>${project.version}</lumen.version>
