@@ -34,3 +34,17 @@ The steps with `sudo`, systemd and `cryptsetup` were not run; the examples of Ka
 
 The tables of flow control and of the fault scenarios were of earlier releases, and were not measured again. They left the manual, and remain in [overload](overload.md) and [fault-tests](fault-tests.md).
 The manual's times of failure detection are from before 0.3.0, and say so.
+
+## The whole suite on two cores
+
+`.ci/run -Dmaven.test.failure.ignore` ran on a fresh clone of 0f5d54da, in a cpuset of two CPUs, for 101 minutes. **Two tests failed.** Lint, the 2,850 unit tests and the other 330 multi-process tests passed.
+
+| Failure | Cause | Since then |
+|---|---|---|
+| `BackupIT`, in its setup: no 57 consecutive ports were free | A JVM keeps its `FreePorts` reservations until it exits, and one JVM ran every class. A second suite on the machine shared the lock file, and failed in the same way. | Each class has its own JVM (`reuseForks=false`). |
+| `RollingUpgradeIT`: the `export` of 0.3.0 got no ring from four running nodes of 0.3.0 within its 5 s | Not proven. No node had been upgraded, and the test's load logged no failure. Probably the cold JVM, which the test builds without an AOT cache, lacked CPU. | **Unchanged, so it can fail again on two cores.** One more run passed; its export took 9.7 s, and began beside 17 runnable threads. Building 0.3.0 with its cache was not tried. |
+
+The wrong first guess for the second was the removed node among the seeds: the message names only the last seed that failed.
+
+On 0f35e788 with the new setting, these passed on the same two CPUs: `RollingUpgradeIT`, `BackupIT`, `CutoffIT`, `DataDirectoryIT`, `AuditIT`, `PackagingIT` without its two cases of the AOT cache, `GracefulStopIT`, `StockClientBugsIT`.
+The whole suite was not repeated on two cores, so the unit tests that changed after 0f5d54da have not run there.
