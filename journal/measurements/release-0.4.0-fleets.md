@@ -24,3 +24,52 @@ Commit 0f5d54da on 6 servers and 8 load machines, each with 4 cores: 50 M meters
 | A power cut of all servers, with 16 M meters | They voted 14 to 24 s after their start, and every acknowledged write read back. |
 
 With that much steal time, the worker threads waited for a CPU three times as long as they ran. Whether one thread would have done better there was not tested.
+
+## Method
+
+AMD EPYC VMs on shared hosts, whose processors differ, with TLS, defaults, logs on real disks, and a user-space network tunnel with a round trip of 2 ms. The tunnel takes its CPU from each machine.
+Values have 200 bytes, and calls up to 256 records. **Each figure is one run.** Every phase has new client processes, with no ramp-up. Each server ran
+
+    lumen cluster start --directory DIRECTORY --nodes 1 --first-index INDEX --total-nodes COUNT --host HOST --seeds SEEDS --credentials CREDENTIALS
+    measure_fleet faults START INDEX DIRECTORY
+
+and each load machine `measure_fleet load START INDEX PREFIX OPTION...`, with the options of the tables. `record_machine` sampled the machines. "All" is the p99 of all machines' histograms, by `bench-merge`,
+and "median" that of the median load machine. A power cut drops unsynced writes; the load then had `--silent-percent 50 --save-marks`, and was followed by `--verify-marks`.
+
+## The national fleet
+
+Commit c78fc5fa, and 0f35e788 for the power cut. 60 servers and 80 load machines, each with 4 cores; 500 M meters, 8.3 M writes/s and 1.2 M reads/s; `RECOVERY_SECONDS=100`. It took 260 core-hours.
+A server lost 0.25 cores to steal time in the median, 0.9 at the 90th percentile, and up to 2.4. The load machines lost as much. A commit took 1.4 ms in the median, and up to 16. **No answer was wrong.**
+
+| Phase and options | Result | Goal |
+|---|---|---|
+| `--share-by-partition --warmup 120 --duration 380`, from empty tables and through all faults | **No error** in 4.15 billion writes | |
+| Its first second; seconds 5 to 60 | The median's p99 was 431 ms; 21 to 51 ms | |
+| Seconds 120 to 180 | Write p50 9.7 ms. p99 of all: writes **104 ms**, reads **88 ms**. The median's write p99 was 17 to 23 ms in each second. | 25 |
+| The same | 28.6 cores of the nodes, so **290,000** writes per CPU-second; 39 cores of the clients | 500,000 |
+| The same | **0.44% of the writes missed a copy**, so by the rule of 99.9% this throughput does not count. Nine tenths of the servers dropped under 1,100 copies a second, and one 9,400. | 0.1% |
+| The keys of three paused nodes: write; read p99 | 21; 15 ms, **541; 377 ms**, and **35**; 22 ms. The second was in the replica set of the first, 10 s later. | 25 |
+| The keys of a killed node, for 10 s | **1,442; 354 ms.** A co-replica lost 2.3 of its 4 cores to steal time just then. | 25 |
+| That node votes | After **80 s** | 30 |
+| A rack restarts | Half vote after 30 s, and the last after **53 s**. The median's p99 was at most 49 ms, and the worst machine's **2.8 s**. | 30 s; 250 ms |
+| A lost disk votes | After 77 s | 120 |
+| 80 clients with all keys: `--clients 1 --warmup 20 --duration 30` | **172,903 errors** in the first 18 s, none later. p99 of all: **1,163 ms**, reads 598. | 0; 100 |
+| 1,040 clients with all keys, idle for about 10 s before: `--clients 13 --duration 40` | **2.5 M errors** (0.7%), in nearly every second. The median's p99 was **4 s**. | 0 |
+| 16.6 M writes/s with one machine down: `--share-by-partition --duration 300` | 16.58 M writes/s, at 445,000 per CPU-second. The median's p99 was 23 to 55 ms in each second after the third. **Three load machines fell up to 23 s behind, and never sent 5.7 M requests** (0.1%). | 0 |
+| A power cut of all servers, with 160 M meters, because that volume has 8 GiB | All 160 M meters read back. No request failed from 33 s after the start. Half voted after 15 s, 58 within 45 s, one after **62 s**, and **one never** | 45 s |
+
+The node that never voted showed [a bug](../bugs/replication/empty-interval-stops-catch-up.md), which is fixed. The fleet was not run again with that fix.
+
+### Where the time goes
+
+| Phase | The limit, as [counted before](where-the-time-goes.md) | A median server's 4 cores | Why the last were last |
+|---|---|---|---|
+| Fill | 58 s | Node 0.90 (loop 0.46), tunnel and kernel 0.7, steal 0.21, idle 1.9 | Steal time of up to 2.1 cores, and commits of 16 ms there |
+| Steady | 0.15 cores; 5 ms | Node 0.48 (loop 0.40, log 0.04, workers 0), tunnel and kernel 0.7, steal 0.25, idle 2.3 | Machines that lost 1.6 to 2 cores to steal time |
+| A rack restarts | 12 s | Node 0.52; a restarted one 1.8, with 0.55 in workers | Not traced |
+| 80 clients with all keys | | Node 0.67 (loop 0.55), tunnel and kernel 1.0, steal 0.18, idle 1.9; 87,000 segments a second out, against 26,000 | Not traced. A call waits for the slowest of 20 replica sets, and one server lost 2.4 cores. |
+| 1,040 clients | | Node 0.72 (loop 0.58), idle 1.7. The load machines had only 0.56 idle cores. | Not traced. With 20 replica sets, clients use no relay, so each opens its own links. |
+| Surge | 0.3 cores | Node 0.62 (loop 0.53), tunnel and kernel 1.0, steal 0.27, idle 1.7 | Two servers lost over 2 cores, and got 55 to 60% of their copies. Which machines delayed the three clients was not traced. |
+
+**What stands in the way.** The median machine is half idle and meets the latency goal. The tail follows machines that lose half of their CPU to their host: while one home is away, no hedge can hide a second.
+Clients with all keys have no such explanation that was measured, and this was their first run at this size. CPU is 3.2 times the limit, with no large part.

@@ -2,7 +2,8 @@
 
 Status: current.
 
-**On the final code, 0f35e788, 1 of 2,000 new seeds fails.** It is a known issue, which delays a starting node by 2 s. No seed showed a loss or a wrong answer.
+**On the final code, 01966a18, 2,000 new seeds pass.** One of the 2,000 before them failed, and its cause is still there: a known issue, which delays a starting node by 2 s.
+The last range ran because the product had changed, in repair. No seed showed a loss or a wrong answer.
 
 ## Additions
 
@@ -39,3 +40,4 @@ Each was run with `scripts/simulate --first N --count C`. A seed takes 4 to 6 CP
 | 2345ae4f | 113001 to 113500 | [113200](../bugs/routing/send-interval-starves-a-queue.md), fixed |
 | c78fc5fa | 120001 to 122000 | None |
 | 0f35e788 | 130001 to 132000 | [130492](../bugs/restart/reset-restarts-the-witness-timeout.md), open |
+| 01966a18 | 140001 to 142000 | None |
