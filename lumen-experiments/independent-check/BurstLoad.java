@@ -122,7 +122,10 @@ final class Block {
     prefix = "burst-" + blockIndex + "-";
     keys =
         IntStream.iterate(0, number -> number + 1)
-            .mapToObj(number -> (prefix + number).getBytes(UTF_8))
+            // The hash tag makes one partition larger than a page of a cut-off or the feed.
+            .mapToObj(
+                number -> prefix + (blockIndex < 2 && number % 2 == 0 ? "{a}" : "") + number)
+            .map(key -> key.getBytes(UTF_8))
             .filter(
                 key ->
                     LumenClient.computePartition(key) < avoidedPartitions.get(0)
