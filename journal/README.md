@@ -118,6 +118,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Earlier figures of large clusters](measurements/fleet-earlier-figures.md): superseded by fleet
 - [The fleet: 300 machines, 1,000 nodes, one billion records](measurements/fleet.md): current
 - [Flow control on real processes](measurements/flow-control-runs.md): current
+- [Independent check of release 0.4.0](measurements/independent-check-0.4.0.md): current
 - [Independent check of the promises](measurements/independent-check.md): current
 - [Checks of the installation and the dashboard](measurements/installation.md): current
 - [Netty's epoll against io_uring](measurements/io-uring.md): current

@@ -2,6 +2,8 @@
 
 Status: current for the commits that it names.
 
+[Release 0.4.0](independent-check-0.4.0.md) has its own entry, with the present harness's load and command.
+
 The product's own benchmark, fault test and simulator were written together with the protocol, and
 may share its blind spots. This check was written by a model that wrote none of the product, from the
 requirements, the README and `docs/`. It speaks RESP and HTTP itself, and calls the Java client through

@@ -16,7 +16,7 @@ import io.lumen.security.Credentials;
  * Arguments: the seeds, the credentials directory, the number of clients, and the first and last
  * partition to avoid. Each input line has a closed cut-off's time and the start of its closing, in
  * Unix seconds. At the end of the input it reads every key, and prints SECTION, NAME and VALUE lines.
- * The system property keysPerClient is at most 10,000, the limit of one read of a cut-off.
+ * The system property keysPerClient is required.
  */
 static final int KEYS_PER_BLOCK = Integer.getInteger("keysPerClient");
 static final int SEQUENCES_PER_GENERATION = 7;
