@@ -58,7 +58,6 @@ record PreviousRelease(Path homeDirectory) {
             "-Dmaven.repo.local=" + System.getProperty("maven.local.repository"),
             "-Dmaven.test.skip",
             "-Dlint.skip",
-            "-Daot.skip",
             "--projects=lumen-cli",
             "--also-make",
             "package");
