@@ -101,7 +101,7 @@ Two further trials ended early, by a stop and by finding A. The stopped one had 
 | C | On `25aa0005`, one feed page of each Java client got `TIMEOUT` while a rack was paused. | Probably the documented wait for a key with two values; not proven. Nine such pauses without second values had no Java error. |
 | D | On `2925e038`, one Java read got `OVERLOADED` while a node was cut off, with all processes on six saturated CPUs. | An explicit error under overload; not seen again. |
 | E | On `0f5d54da`, at a load average of 150, 106 of 200 new keys lacked their third copy after 1 s. | Not seen again. |
-| F | A node that is cut off during a closing answers reads of the closed cut-off, after 5 s, with `ERR the cut-off ... is open` or HTTP 409, instead of `UNAVAILABLE`. `AnyHomeCall` reports one home's refusal at its deadline. | **Open in `01966a18`**, so `ring` can exit 1. `stale_cutoff_state.py` reproduces it. Without the partition, and after it heals, the read succeeds. |
+| F | A node that is cut off during a closing answers reads of the closed cut-off, after 5 s, with `ERR the cut-off ... is open` or HTTP 409, instead of `UNAVAILABLE`. `AnyHomeCall` reports one home's refusal at its deadline. | Fixed after `01966a18`, on which `ring` exited 1: a refusal now always needs two homes (`CutoffIsolationTest`). `stale_cutoff_state.py` reproduced it. Without the partition, and after it heals, the read succeeds. |
 
 **This check missed the bug that `0f35e788` fixes**, a rejected value in a cut-off after a pause during the closing. It would also have excused it after a pause of 7 s:
 the rule for two values exempts every fault that might make a home `DOWN`, from the first write to the read, whether or not it did.

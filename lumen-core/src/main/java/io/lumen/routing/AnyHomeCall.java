@@ -41,7 +41,6 @@ final class AnyHomeCall {
   private final ArrayDeque<Long> unaskedDiskIds = new ArrayDeque<>();
   private final Set<Long> pendingDiskIds = new HashSet<>();
   private final Set<Long> refusingDiskIds = new HashSet<>();
-  private @Nullable String refusal;
 
   /** Counts the calls of {@link #askNextHome}; each cancels the timer of the one before. */
   private int stepCount;
@@ -61,7 +60,7 @@ final class AnyHomeCall {
 
   /**
    * Returns the body of the first reply with status OK. The future fails with {@link
-   * LifeCycleException} if homes refuse, and otherwise with {@link LumenException}.
+   * LifeCycleException} if two homes refuse, and otherwise with {@link LumenException}.
    */
   static CompletableFuture<ByteBuffer> sendRequest(
       RouterEnvironment environment,
@@ -99,7 +98,10 @@ final class AnyHomeCall {
   private void askNextHome() {
     long remainingNanos = deadlineNanos - environment.scheduler().getNanos();
     if (remainingNanos <= 0) {
-      result.completeExceptionally(createFailure());
+      result.completeExceptionally(
+          new LumenException(
+              Outcome.UNAVAILABLE,
+              "no home with the records of partition %d has answered".formatted(partition)));
       return;
     }
     Long diskId = unaskedDiskIds.poll();
@@ -142,22 +144,14 @@ final class AnyHomeCall {
         && reply.status() == Status.REFUSED
         && ring != null
         && reply.epoch() >= ring.getEpoch()) {
-      refusal = reply.decodeText();
       refusingDiskIds.add(diskId);
+      if (refusingDiskIds.size() >= ReplicaSet.QUORUM_SIZE) {
+        var refusal = new LifeCycleException(reply.decodeText());
+        stepCount++;
+        environment.scheduler().execute(() -> result.completeExceptionally(refusal));
+        return;
+      }
     }
-    if (refusingDiskIds.size() >= ReplicaSet.QUORUM_SIZE) {
-      stepCount++;
-      environment.scheduler().execute(() -> result.completeExceptionally(createFailure()));
-    } else {
-      askNextHome();
-    }
-  }
-
-  private RuntimeException createFailure() {
-    return refusal != null
-        ? new LifeCycleException(refusal)
-        : new LumenException(
-            Outcome.UNAVAILABLE,
-            "no home with the records of partition %d has answered".formatted(partition));
+    askNextHome();
   }
 }
