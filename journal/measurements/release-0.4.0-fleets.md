@@ -73,3 +73,32 @@ The node that never voted showed [a bug](../bugs/replication/empty-interval-stop
 
 **What stands in the way.** The median machine is half idle and meets the latency goal. The tail follows machines that lose half of their CPU to their host: while one home is away, no hedge can hide a second.
 Clients with all keys have no such explanation that was measured, and this was their first run at this size. CPU is 3.2 times the limit, with no large part.
+
+## The 300 machines
+
+Commit 01966a18. 300 servers with one core and 40 load machines with 6; 40 M meters, 2.7 M writes/s and 400,000 reads/s; `RECOVERY_SECONDS=45`. It took 205 core-hours. The phases ran in this order, 15 to 20 s apart.
+A fifth of the servers were sampled. They lost 7 to 16% to steal time in the median, and up to 65%; a commit took 1.2 to 2.4 ms. The load machines lost 0.8 cores in the median, and up to 3.2. **No answer was wrong.**
+
+| Phase and options | Result | Goal |
+|---|---|---|
+| `--share-by-partition --warmup 120 --duration 210`, on new nodes and through all faults | No error | |
+| Seconds 120 to 180 | Write p50 16 ms. p99 of all: writes **86 ms**, reads **68 ms**. The median's write p99 was **28 to 37 ms** in each second. | 25 |
+| The same | A node took 0.11 cores, so 81,000 writes per CPU-second. The sampled nodes got 99.99% of their copies. | |
+| The keys of three paused nodes; of a killed one | Write p99 **42, 85 and 46 ms; 96 ms** | 25 |
+| The killed node votes; a lost disk | After **17 s; 42 s** | 10; 30 |
+| A rack restarts | Half vote after 20 s, and the last after 53 s. The median's p99 was at most 90 ms, and the worst machine's **545 ms**. | 250 ms |
+| 20 clients with all keys: `--clients 1 --warmup 20 --duration 25` | p99 of all **311 ms**, reads 243. One machine had **908 errors** in its first second. | 100 |
+| 200 clients: `--clients 5`, as long | p99 of all **408 ms**, reads 295; no error | 150 |
+| 1,000 clients, idle for about 10 s before: `--clients 25 --duration 40` | **9,287 errors** on 6 machines, through second 36. The median's p99 was **1.1 s**. | 0 |
+| The same with `--hot-percent 0`, for 30 s | **2,476 errors** on 3 machines, and the same p99. So hot keys do not cause that tail. | |
+| 40 RESP clients with batches at any node: `--protocol resp_batch --clients 1 --warmup 20 --duration 20` | **1.5 M writes/s, 11.1 M errors, and a p99 of 24 s** | 100 |
+| 3 times the load for 150 s with one machine down, sharded | No error, and a p99 of 330 ms on the median machine. One load machine missed the start time, so the rate was 7.9 M, not 8.1 M. | |
+| A power cut of all servers | All 40 M meters read back. No request failed from 29 s after the start. Half voted after **21 s**, and the last after **40 s**. | 15 s |
+
+With 200 clients a median server had 18% idle time, with 11% of steal time and half of its core in the tunnel and the kernel. The earlier run on calmer hosts had a p99 of 238 ms. No old build ran beside this one.
+
+### Why did RESP fail?
+
+In its first 10 s the median server had 2% idle time, and the compiler took 19% of its core, because no request had used the gateway before. 0.2.0 had no error and a p99 of 483 ms, but from 20 clients and after 120 s.
+
+Question, written before the run: is this a regression of the steady state, or a cold start without spare CPU? The same 300 servers and 20 load machines, with 0.2.0's command, tell which remedy the known issue must give.
