@@ -138,6 +138,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Scale, in release 0.2.0](measurements/release-0.2.0-scale.md): current
 - [Upgrade, demo and two-core checks of release 0.4.0](measurements/release-0.4.0-checks.md): current
 - [Release 0.4.0 on the two fleets](measurements/release-0.4.0-fleets.md): current
+- [Release 0.4.0 on one machine](measurements/release-0.4.0-one-machine.md): current
 - [Three saturated nodes with 4 CPUs each](measurements/saturated-nodes-with-four-cpus.md): current
 - [Seeds before release 0.4.0](measurements/seeds-of-0.4.0.md): current
 - [CPU per write](measurements/speed.md): current
