@@ -356,6 +356,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [One of 200 senders doubled its share of a saturated disk](bugs/overload/one-sender-doubles-its-share.md): fixed
 - [Duplicates of a refused write are answered late](bugs/overload/refused-duplicates-wait-for-deadline.md): fixed
 - [A burst with many readings for each key gets needless errors](bugs/overload/repeated-keys-overload-burst.md): fixed
+- [RESP batches at any node collapse on 300 one-core machines](bugs/overload/resp-batches-on-300-nodes.md): open
 - [A sender stayed with a slow coordinator, and refused writes that had two healthy homes](bugs/overload/slow-coordinator-keeps-traffic.md): fixed
 - [A slow rack uplink failed requests whose keys have two healthy homes](bugs/overload/slow-rack-uplink-fails-requests.md): fixed
 - [One slow replica set blocked a client's writes to the others](bugs/overload/slow-set-blocks-producer.md): open

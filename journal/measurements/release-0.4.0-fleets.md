@@ -102,3 +102,6 @@ With 200 clients a median server had 18% idle time, with 11% of steal time and h
 In its first 10 s the median server had 2% idle time, and the compiler took 19% of its core, because no request had used the gateway before. 0.2.0 had no error and a p99 of 483 ms, but from 20 clients and after 120 s.
 
 Question, written before the run: is this a regression of the steady state, or a cold start without spare CPU? The same 300 servers and 20 load machines, with 0.2.0's command, tell which remedy the known issue must give.
+
+**It is no cold start.** On new nodes, 20 clients with `--warmup 120 --duration 40` had **135 M errors in the warm-up and 16 M after it**, at 1.6 M writes/s and a p99 of 25 s. No answer was wrong.
+Some of these hosts were of an older generation. That run took 66 core-hours, and the finding is [an open bug](../bugs/overload/resp-batches-on-300-nodes.md).

@@ -36,4 +36,8 @@ A closing's page that was 2 s late was first listed here too, because waiting ne
 A review showed that a pause of 4 s then changed a bill. A pause may cost time but no right answer, so the closing now waits (`waitsForTheOnlyRejectingHomeWhileItRuns`). The price is that a slow or half-reachable
 home delays it, until that home answers, is stopped or is evicted.
 
+That fix bred a stall, which a second review found. With one broken link, a stalled attempt alternated between the two homes at its ends, and never came to the third. It now passes to each home in turn
+(`closesWhileTwoHomesCannotFetchFromEachOther`). Without that, the test's closing took attempts in 7 epochs, and ended only because its first 90 partitions have no such key. The progress message still does not name the awaited home. That review also suspected that two isolated homes could report a closed cut-off as open.
+By reading, they can only report it as closing, because the closing needs the result on one of them.
+
 A value that timed out and met no rival may enter the cut-off once a higher version is stored. That is correct: it is then a late reading.

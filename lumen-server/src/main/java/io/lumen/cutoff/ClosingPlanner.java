@@ -140,21 +140,25 @@ final class ClosingPlanner {
         .collect(Collectors.joining(", and ", "its result does not fit: ", ""));
   }
 
-  /** Divides the partitions equally, and gives none to the owner of its stalled attempt. */
+  /**
+   * Divides new partitions equally. A stalled attempt passes to the next owner, so it comes to a
+   * home that reaches both others, if there is one.
+   */
   private void assignPartitions(BitSet due, List<Member> owners, @Nullable Attempt[] attempts) {
-    long[] runIds =
+    List<Long> runIds =
         owners.stream()
-            .mapToLong(home -> Objects.requireNonNull(reports.findReport(home)).runId())
-            .toArray();
+            .map(home -> Objects.requireNonNull(reports.findReport(home)).runId())
+            .toList();
     int[] partitions = due.stream().toArray();
     for (int index = 0; index < partitions.length; index++) {
-      int ownerIndex = index * runIds.length / partitions.length;
       Attempt previous = cutoff.findAttempt(partitions[index]);
-      if (previous != null && previous.ownerRunId() == runIds[ownerIndex]) {
-        ownerIndex = (ownerIndex + 1) % runIds.length;
-      }
+      int previousIndex = previous == null ? -1 : runIds.indexOf(previous.ownerRunId());
+      int ownerIndex =
+          previousIndex < 0
+              ? index * runIds.size() / partitions.length
+              : (previousIndex + 1) % runIds.size();
       attempts[partitions[index]] =
-          new Attempt(PartitionRange.ALL, ring.getEpoch() + 1, runIds[ownerIndex]);
+          new Attempt(PartitionRange.ALL, ring.getEpoch() + 1, runIds.get(ownerIndex));
     }
   }
 

@@ -162,6 +162,27 @@ class CutoffConflictTest {
     assertThat(script.read()).isEqualTo("early");
   }
 
+  /** A and B each wait for the other's page, so only C can compute these keys' result. */
+  @Test
+  void closesWhileTwoHomesCannotFetchFromEachOther() {
+    var lateReadings = new RecordList();
+    var nextReadings = new RecordList();
+    Instant time = Instant.ofEpochSecond(script.time);
+    for (int index = 0; index < 200; index++) {
+      lateReadings.add(toBytes(KEY + index), 0, 1, time, toBytes("only on C"));
+      nextReadings.add(toBytes(KEY + index), 0, 2, time.plusSeconds(2), toBytes("after"));
+    }
+    script.writeOnlyTo(lateReadings, script.c);
+    assertThat(script.write(script.client, nextReadings)).containsOnly(Outcome.SAVED);
+    script.blockFetches(List.of(script.a), script.b);
+    script.blockFetches(List.of(script.b), script.a);
+
+    closeAndExpect("early");
+    assertThat(script.getCutoff().attempts().stream().map(it -> it.epoch()).distinct())
+        .as("epochs of the attempts, at most one for each home")
+        .hasSizeLessThanOrEqualTo(3);
+  }
+
   /** The first write covers the others, and the third one then waits for the second. */
   @Test
   void omitsARejectedValueThatItsWriterFollowsWithAHigherVersion() {
