@@ -59,7 +59,8 @@ The counts are the checks of a rule, summed over the nine runs of `c78fc5fa`. No
 ## Runs
 
 Writes are those acknowledged as `SAVED` or `SUPERSEDED`, or committed by the sink. None of these runs was repeated.
-**`ring` on `01966a18`, the final code, exited 1** for [finding F](#findings). All others exited 0.
+**`ring` on `01966a18` exited 1** for [finding F](#findings). All others exited 0.
+After its fix, `power` and `ring` exited 0 on `e6ae5ea7` and on the final code, `d75f7d36`. The author of those fixes ran them, with the checker unchanged.
 
 | Commit | Scenario | Nodes | Faults | Recorded writes | Recorded reads | Burst writes | Burst reads | Cut-offs | Workers' CPU seconds |
 |---|---|---|---|---|---|---|---|---|---|

@@ -48,3 +48,14 @@ The wrong first guess for the second was the removed node among the seeds: the m
 
 On 0f35e788 with the new setting, these passed on the same two CPUs: `RollingUpgradeIT`, `BackupIT`, `CutoffIT`, `DataDirectoryIT`, `AuditIT`, `PackagingIT` without its two cases of the AOT cache, `GracefulStopIT`, `StockClientBugsIT`.
 The whole suite was not repeated on two cores, so the unit tests that changed after 0f5d54da have not run there.
+
+`RollingUpgradeIT` now builds 0.3.0 with its AOT cache. That has not been run on two cores.
+
+## The last commits
+
+| Commit | The whole suite on 32 cores | Upgrades and the demo |
+|---|---|---|
+| c78fc5fa | 71 multi-process tests failed. Those that were inspected found no free ports, beside the run on two cores. | See above |
+| 4c30ce86 | Passed in 762 s | All six scenarios passed on cf2e5666, which has the same product. |
+| e6ae5ea7 | Passed in 1,010 s, beside the seeds and the independent check | All six scenarios, and both demos |
+| d75f7d36, the final code | Passed in 952 s, beside them too | The three scenarios from 358eb0c, with no failed request, and the demo from a fresh clone |

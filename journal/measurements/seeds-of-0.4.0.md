@@ -2,8 +2,8 @@
 
 Status: current.
 
-**On the final code, 01966a18, 2,000 new seeds pass.** One of the 2,000 before them failed, and its cause is still there: a known issue, which delays a starting node by 2 s.
-The last range ran because the product had changed, in repair. No seed showed a loss or a wrong answer.
+**On the final code, d75f7d36, 1 of 2,000 new seeds fails**, and 2 of the last 10,000. Each range ran because the product had changed. Seed 130492 is a known issue, which delays a starting node by 2 s.
+In seed 160231 (`LIVENESS`), a node with long pauses of its event loop was evicted as `SLOW`, and then waited the documented 30 minutes to rejoin. Whether that verdict or the checker is wrong was not determined. No seed showed a loss or a wrong answer.
 
 ## Additions
 
@@ -41,3 +41,5 @@ Each was run with `scripts/simulate --first N --count C`. A seed takes 4 to 6 CP
 | c78fc5fa | 120001 to 122000 | None |
 | 0f35e788 | 130001 to 132000 | [130492](../bugs/restart/reset-restarts-the-witness-timeout.md), open |
 | 01966a18 | 140001 to 142000 | None |
+| e6ae5ea7 | 150001 to 152000 | None |
+| d75f7d36 | 160001 to 162000 | 160231, undiagnosed |
