@@ -87,6 +87,16 @@ public final class LumenClient implements AutoCloseable {
   }
 
   /**
+   * Throws {@link IllegalArgumentException} if a field is too far ahead of {@code unixMillis}.
+   *
+   * @hidden
+   */
+  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+  public static void checkClock(long generation, long writerTime, long unixMillis) {
+    RecordLifeCycle.checkClock(generation, writerTime, unixMillis);
+  }
+
+  /**
    * Returns the index of each partition's replica set in the present ring. Partitions with equal
    * indexes have the same homes, so a call with only their keys never waits for other nodes.
    */
