@@ -53,6 +53,11 @@ final class OpenRule implements ApplyHook {
   }
 
   @Override
+  public int getCopyCount() {
+    return times.length;
+  }
+
+  @Override
   public void onApply(
       RecordBatch batch,
       int index,

@@ -175,7 +175,12 @@ final class RecordReceiver {
     long appliedBytes = store.getAppliedBytes();
     int appliedCount = 0;
     for (int offset = 0; offset < records.limit() && worstVerdict != Verdict.BUSY; ) {
-      offset = batch.wrapPrefix(records, offset, records.limit(), 0);
+      int startOffset = offset;
+      offset = batch.wrapPrefix(records, startOffset, records.limit(), 0);
+      int partEnd = store.findPartEnd(batch, 0);
+      if (partEnd < batch.getCount()) {
+        offset = batch.wrapPrefix(records, startOffset, batch.getOffset(partEnd), 0);
+      }
       Verdict verdict = store.admit(batch, purpose, conflictRule);
       store.writeAdmitted(batch, false, results);
       if (refused != null) {

@@ -28,11 +28,13 @@ import java.util.BitSet;
 
 /**
  * Stores coordinators' writes as one home replica. A write that finds the open commit full waits
- * for the commit in flight, unless its deadline passes or too many bytes are waiting.
+ * for the commit in flight, unless its deadline passes or too many bytes are waiting. One that
+ * displaces many bytes into cut-offs is applied in parts, which may take several commits.
  *
  * <p>Invariants: writes are applied in their order of arrival. An acknowledgement is a vote: the
  * write has passed the epoch fence, and is durable. A home that is still catching up stores the
- * records and replies NOT_VOTING; every other status means that nothing was applied.
+ * records and replies NOT_VOTING, as does one that stops after some parts; every other status means
+ * that nothing was applied.
  */
 public final class ReplicaWriter {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(2);
@@ -44,10 +46,18 @@ public final class ReplicaWriter {
   private final long maxWaitingBytes;
   private final RecordBatch batch = new NativeRecordBatch();
   private final WriteResult[] results = new WriteResult[RecordBatch.MAX_RECORDS];
+  private final RecordBatch part = new RecordBatch();
+  private final WriteResult[] partResults = new WriteResult[RecordBatch.MAX_RECORDS];
   private final ArrayDeque<WaitingWrite> waitingWrites = new ArrayDeque<>();
   private final BitSet sealedIndexes = new BitSet();
   private final GenerationLog generationLog = new GenerationLog();
   private long waitingBytes;
+
+  /** The records of the oldest write that have their {@link #results}. */
+  private int appliedCount;
+
+  /** How many of those results are neither {@code APPLIED} nor {@code DUPLICATE}. */
+  private int exceptionCount;
 
   /**
    * What the answer to an applied write needs of its records.
@@ -79,11 +89,12 @@ public final class ReplicaWriter {
 
   /** Returns how many bytes of writes a {@link ParallelReplica} may apply now, at most. */
   long prepareParallelWrites() {
+    if (!waitingWrites.isEmpty() || !voting.isVerified() || isCommitterBusy()) {
+      return 0;
+    }
     sealedIndexes.clear();
     updateGenerationLimit();
-    return waitingWrites.isEmpty() && voting.isVerified() && !isCommitterBusy()
-        ? context.committer.getOpenCommitRemainingBytes()
-        : 0;
+    return context.committer.getOpenCommitRemainingBytes();
   }
 
   private void applyOrQueue(Write write) {
@@ -111,7 +122,7 @@ public final class ReplicaWriter {
     while (!waitingWrites.isEmpty()) {
       Write write = waitingWrites.element().write();
       if (context.scheduler.getNanos() - waitingWrites.element().deadlineNanos() >= 0) {
-        write.call().replyPaced(Status.OVERLOADED);
+        rejectWrite(write, Status.OVERLOADED);
       } else {
         batch.wrapRecords(write.frame().body());
         if (!tryApply(write)) {
@@ -139,28 +150,70 @@ public final class ReplicaWriter {
   private boolean tryApply(Write write) {
     Status status = checkWrite(write);
     if (status != Status.OK) {
-      write.call().replyPaced(status);
+      rejectWrite(write, status);
       return true;
     }
-    FrameType type = write.frame().type();
-    if (isCommitterBusy()
-        || context.store.admit(batch, getPurpose(type), getConflictRule(type))
-            == Admission.Verdict.BUSY) {
-      return false;
+    while (appliedCount < batch.getCount()) {
+      if (isCommitterBusy() || !tryApplyNextPart(write.frame().type())) {
+        return false;
+      }
     }
-    sealedIndexes.clear();
-    context.seals.markBlockedWrites(batch, sealedIndexes);
-    context.store.refuseAdmitted(sealedIndexes);
-    if (isClientWrite(type)) {
-      refuseFutureTimes();
-    }
-    updateGenerationLimit();
-    int exceptionCount = context.store.writeAdmitted(batch, isClientWrite(type), results);
-    context.seals.removeEndedSeals(batch);
-    generationLog.logResets(batch, results);
+    appliedCount = 0;
     Summary summary = summarizeWrite(write.frame(), batch, results, exceptionCount > 0);
     acknowledgeWrite(write.call(), write.acknowledgements(), summary);
     return true;
+  }
+
+  /** Answers the oldest write without a vote. */
+  private void rejectWrite(Write write, Status status) {
+    if (appliedCount == 0) {
+      write.call().replyPaced(status);
+    } else {
+      appliedCount = 0;
+      write
+          .acknowledgements()
+          .add(context.committer, write.call(), context.store.getPendingCommit(), null);
+    }
+  }
+
+  /** Returns false if the part must wait. Nearly every write is one part. */
+  private boolean tryApplyNextPart(FrameType type) {
+    int end = context.store.findPartEnd(batch, appliedCount);
+    boolean isWhole = end - appliedCount == batch.getCount();
+    if (!isWhole) {
+      part.selectRange(batch, appliedCount, end);
+    }
+    RecordBatch records = isWhole ? batch : part;
+    WriteResult[] recordResults = isWhole ? results : partResults;
+    if (context.store.admit(records, getPurpose(type), getConflictRule(type))
+        == Admission.Verdict.BUSY) {
+      return false;
+    } else if (appliedCount == 0) {
+      exceptionCount = 0;
+      sealedIndexes.clear();
+    }
+    refuseSealedWrites(records);
+    if (isClientWrite(type)) {
+      refuseFutureTimes(records);
+    }
+    updateGenerationLimit();
+    exceptionCount += context.store.writeAdmitted(records, isClientWrite(type), recordResults);
+    context.seals.removeEndedSeals(records);
+    generationLog.logResets(records, recordResults);
+    if (!isWhole) {
+      System.arraycopy(partResults, 0, results, appliedCount, part.getCount());
+    }
+    appliedCount = end;
+    return true;
+  }
+
+  private void refuseSealedWrites(RecordBatch records) {
+    if (!context.seals.isEmpty()) {
+      var indexes = new BitSet();
+      context.seals.markBlockedWrites(records, indexes);
+      context.store.refuseAdmitted(indexes);
+      indexes.stream().forEach(index -> sealedIndexes.set(appliedCount + index));
+    }
   }
 
   /** Changes no protocol state, so the threads of a {@link ParallelReplica} call it too. */
@@ -207,11 +260,11 @@ public final class ReplicaWriter {
   }
 
   /** Such a time, from a client whose clock is wrong, would block cut-offs until it has passed. */
-  private void refuseFutureTimes() {
-    BitSet indexes = findFutureTimes(batch);
+  private void refuseFutureTimes(RecordBatch records) {
+    BitSet indexes = findFutureTimes(records);
     for (int index = -1; (index = indexes.nextSetBit(index + 1)) >= 0; ) {
       generationLog.logRefusedTime(
-          batch.getBuffer(), batch.getOffset(index), context.clocks.getUnixMillis());
+          records.getBuffer(), records.getOffset(index), context.clocks.getUnixMillis());
     }
     context.store.refuseAdmitted(indexes);
   }

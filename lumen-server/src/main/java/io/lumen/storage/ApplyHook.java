@@ -36,6 +36,11 @@ public interface ApplyHook {
       WriteResult result,
       boolean isReplacing);
 
+  /** Returns how many copies of the stored or the incoming record one {@link #onApply} may log. */
+  default int getCopyCount() {
+    return 0;
+  }
+
   /** Follows the last {@link #onApply} of a batch. What it logs joins the batch's commit. */
   default void onBatchLogged() {}
 }

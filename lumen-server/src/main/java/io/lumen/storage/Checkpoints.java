@@ -1,5 +1,6 @@
 package io.lumen.storage;
 
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,6 +19,10 @@ final class Checkpoints {
   private static final int REPLAY_CHECKPOINT_COUNT = 16_384;
 
   private final NavigableMap<Long, Checkpoint> checkpointsByPosition = new TreeMap<>();
+
+  /** The unretired commits that are larger than each later one, in log order. */
+  private final ArrayDeque<CommitHeader> largestCommits = new ArrayDeque<>();
+
   private int spacingBytes;
   private long nextPosition;
   private long payloadBytes;
@@ -41,6 +46,10 @@ final class Checkpoints {
   void add(CommitHeader header) {
     long position = header.getEndPosition();
     payloadBytes += header.getPayloadBytes();
+    while (!largestCommits.isEmpty() && largestCommits.getLast().getSize() <= header.getSize()) {
+      largestCommits.removeLast();
+    }
+    largestCommits.addLast(header);
     if (position >= nextPosition) {
       add(position, header.commit() + 1);
     }
@@ -66,6 +75,11 @@ final class Checkpoints {
     return paddingFactor;
   }
 
+  /** Returns the size of the largest unretired commit. The start cannot move into a commit. */
+  int getLargestCommitBytes() {
+    return largestCommits.isEmpty() ? 0 : largestCommits.getFirst().getSize();
+  }
+
   @Nullable Checkpoint findAtOrBefore(long position) {
     return getValue(checkpointsByPosition.floorEntry(position));
   }
@@ -76,6 +90,9 @@ final class Checkpoints {
 
   void removeThrough(long position) {
     checkpointsByPosition.headMap(position, true).clear();
+    while (!largestCommits.isEmpty() && largestCommits.getFirst().getEndPosition() <= position) {
+      largestCommits.removeFirst();
+    }
   }
 
   private static @Nullable Checkpoint getValue(Map.@Nullable Entry<Long, Checkpoint> entry) {

@@ -116,7 +116,7 @@ final class CommitBuffer {
   /** Makes {@code length} more bytes fit, and returns the offset of the payload's end. */
   private int ensureCapacity(int length) {
     int start = CommitHeader.BYTES + payloadBytes;
-    buffer = memory.ensureCapacity(buffer, start + length, start);
+    buffer = memory.ensureCapacity(buffer, CommitHeader.computeSize(payloadBytes + length), start);
     return start;
   }
 

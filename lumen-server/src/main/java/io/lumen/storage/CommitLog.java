@@ -84,7 +84,7 @@ final class CommitLog {
     saturationEndNanos = eventLoop.getNanos();
     durableCommit = recovery.getCommit();
     openCommit = recovery.getCommit() + 1;
-    pool = new SegmentPool(disk, segments, config, eventLoop, this::onSegmentsChanged);
+    pool = new SegmentPool(disk, segments, checkpoints, config, eventLoop, this::onSegmentsChanged);
     pool.allocateInitialSegments(endPosition, liveBytes.getAsLong());
     effectiveConfig = pool.fitConfig();
     checkpoints.setSpacing(effectiveConfig);
@@ -152,6 +152,11 @@ final class CommitLog {
     return endPosition;
   }
 
+  /** Returns the size of the records and metadata that cleaning must keep. */
+  long getLiveBytes() {
+    return liveBytes.getAsLong();
+  }
+
   long getWrittenBytes() {
     return writtenBytes;
   }
@@ -170,13 +175,21 @@ final class CommitLog {
 
   /** Returns how many more bytes the open buffer can take without new segments. */
   long getFreeBytes() {
-    long sealedEnd = endPosition + CommitHeader.BYTES + openBuffer.getPayloadBytes();
-    return segments.getWritableEnd() - sealedEnd;
+    return segments.getWritableEnd() - getOpenEnd();
+  }
+
+  /** Like {@link #getFreeBytes}, without the reserve. */
+  long getUnreservedBytes() {
+    return pool.getUnreservedBytes(getOpenEnd());
+  }
+
+  private long getOpenEnd() {
+    return endPosition + CommitHeader.BYTES + openBuffer.getPayloadBytes();
   }
 
   /** Returns whether records fit outside the reserve. If not, it asks for the space. */
   boolean hasSpace(int recordBytes) {
-    if (getFreeBytes() - recordBytes >= pool.getReserveBytes()) {
+    if (pool.hasSpace(getOpenEnd(), recordBytes, liveBytes.getAsLong())) {
       return true;
     }
     pool.retire(startPosition, liveBytes.getAsLong());

@@ -20,9 +20,6 @@ public final class KeySpaces {
   /** Live keys are added up to 60 of 64 shares of the memory limit. */
   private static final double MAX_MEMORY_FRACTION = 56.0 / 64;
 
-  /** Keeps the offsets of a commit, whose buffer grows by doubling, within an int. */
-  private static final int MAX_COMMIT_BYTES = 512 << 20;
-
   private static final int STAGING_BYTES = 512 << 10;
 
   /** A step of the smallest records takes about a third of this delay. */
@@ -105,9 +102,9 @@ public final class KeySpaces {
   }
 
   /**
-   * Returns whether records of this size can join a write that was admitted without them. They may
-   * take the part of the log's reserve that is kept for one commit. Beyond that, the commit waits
-   * for new segments, so the file system must have the space for those.
+   * Returns whether records of this size can join a write that was admitted without them. The log
+   * keeps space for those within the {@link DisplacementLimit}. Beyond that, the commit waits for
+   * new segments, so the file system must have the space for those.
    */
   public boolean canJoinOpenCommit(int recordBytes) {
     StorageConfig config = log.getEffectiveConfig();
@@ -115,7 +112,6 @@ public final class KeySpaces {
     return hasCapacity(recordBytes, false)
         && (log.hasSpace(recordBytes - config.commitBufferBytes())
             || (!log.isDiskFull()
-                && commitBytes <= MAX_COMMIT_BYTES
                 && disk.getUsableBytes() >= 2 * (commitBytes + config.maxSegmentBytes())));
   }
 

@@ -71,6 +71,10 @@ final class LogCleaner {
 
   private boolean isStepUrgent;
   private long copyBudgetBytes;
+
+  /** The size beyond which the current step must not enlarge the open commit. */
+  private long copyEndBytes;
+
   private long copiedBytes;
   private long lastCopiedCommit;
 
@@ -173,8 +177,15 @@ final class LogCleaner {
   /** Returns whether commits without new records would free required space, or retire damage. */
   boolean isUrgent() {
     return (log.isDiskFull() || getRequiredStart() > startPosition)
-        && log.getFreeBytes() >= nextCopyBytes
+        && getCopySpaceBytes() >= nextCopyBytes
         && (sweep != null || findUrgentTarget() != null);
+  }
+
+  /** Only the pass that frees a full disk's oldest segment may use the log's reserve. */
+  private long getCopySpaceBytes() {
+    return log.isDiskFull() && segments.getFirst().end() > startPosition
+        ? log.getFreeBytes()
+        : log.getUnreservedBytes();
   }
 
   /** Reports that records joined the open commit, and may add copies to it. */
@@ -234,6 +245,7 @@ final class LogCleaner {
         log.isDiskSaturated());
     double share = isUrgent ? 1 : pace.getSweepFraction();
     copyBudgetBytes = Math.max(timedBytes, Math.min(computeCopyBudgetBytes(), MAX_STEP_COPY_BYTES));
+    copyEndBytes = log.getOpenBuffer().getPayloadBytes() + getCopySpaceBytes();
     long slotCount = Math.min((long) (tables.getSlotCount() * share) + 1, MAX_STEP_SLOTS);
     AgeFilter filter =
         AgeFilter.forCommitsBefore(log.getOpenCommit(), target.commit(), nextTargetCommit);
@@ -261,7 +273,7 @@ final class LogCleaner {
   }
 
   private long getLiveBytes() {
-    return tables.getRecordBytes() + metadata.getValueBytes();
+    return log.getLiveBytes();
   }
 
   private long getCleanableEnd() {
@@ -339,12 +351,12 @@ final class LogCleaner {
     int offset = RecordTable.getOffset(entry);
     int size = Records.getSize(buffer, offset);
     nextCopyBytes = size;
+    int start = log.getOpenBuffer().getPayloadBytes();
     if (copyBudgetBytes <= 0
-        || size > log.getFreeBytes()
+        || start + size > copyEndBytes
         || !(isStepUrgent || pace.tryCopy(size, Entries.isCopied(entry)))) {
       return false;
     }
-    int start = log.getOpenBuffer().getPayloadBytes();
     log.getOpenBuffer().append(buffer, offset, size);
     tables.addRun(spaceId, start, start + size, false);
     lastCopiedCommit =

@@ -58,6 +58,7 @@ public final class RecordStore implements AutoCloseable {
   private final LogScrubber scrubber;
   private final LateMove lateMove;
   private final RecordApplier applier;
+  private final DisplacementLimit displacementLimit;
   private final ParallelAccess parallelAccess;
   private boolean isClosed;
 
@@ -98,7 +99,14 @@ public final class RecordStore implements AutoCloseable {
     deleteCommits = new DeleteCommits(metadata);
     lateMove = new LateMove(metadata, recovery.getCommit(), directory.getIdentity().original());
     long logId = directory.getIdentity().logId();
-    log = new CommitLog(disk, plannedConfig, recovery, logId, eventLoop, tables::getRecordBytes);
+    log =
+        new CommitLog(
+            disk,
+            plannedConfig,
+            recovery,
+            logId,
+            eventLoop,
+            () -> tables.getRecordBytes() + metadata.getValueBytes());
     config = log.getEffectiveConfig();
     cleaner = new LogCleaner(tables, metadata, log, recovery, config, eventLoop);
     eraser = new LogEraser(log, cleaner, segments, metadata, eventLoop);
@@ -107,6 +115,7 @@ public final class RecordStore implements AutoCloseable {
             disk, eventLoop, tables, allocator, log, cleaner, eraser, reclaimer, memoryLimitBytes);
     highestTime = new HighestTime(intervals, metadata, log, eventLoop, getLossReason() == null);
     applier = new RecordApplier(table, log, this::recordDelete);
+    displacementLimit = new DisplacementLimit(table, applier, config);
     admission =
         new Admission(
             table, allocator, compactor, log, memoryLimitBytes, config.commitBufferBytes());
@@ -310,6 +319,14 @@ public final class RecordStore implements AutoCloseable {
     metadata.appendDirtyValues(log.getOpenBuffer(), log.getOpenCommit());
     log.startCommit(recordBytes, startPosition);
     compactor.runStep();
+  }
+
+  /**
+   * Returns the end index of the records from {@code start} on that may be written as one batch,
+   * which are at least one. Only with an {@link ApplyHook} can that be before the batch's end.
+   */
+  public int findPartEnd(RecordBatch batch, int start) {
+    return displacementLimit.findPartEnd(batch, start);
   }
 
   /** Decides which records of the batch there is capacity for; see {@link #writeAdmitted}. */

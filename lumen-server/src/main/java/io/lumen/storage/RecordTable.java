@@ -29,6 +29,7 @@ final class RecordTable {
   private long recordBytes;
   private long slotCount;
   private long moveCount;
+  private int largestRecordBytes;
 
   /** A partition with an overloaded sub-table that cannot grow, or -1. */
   private int fullPartition = -1;
@@ -69,6 +70,7 @@ final class RecordTable {
     recordCount += view.recordCount;
     recordBytes += view.recordBytes;
     slotCount += view.slotCount;
+    largestRecordBytes = Math.max(largestRecordBytes, view.largestRecordBytes);
     fullPartition = Math.max(fullPartition, view.fullPartition);
     view.recordCount = 0;
     view.recordBytes = 0;
@@ -107,6 +109,11 @@ final class RecordTable {
 
   long getRecordBytes() {
     return recordBytes;
+  }
+
+  /** Returns the size of the largest record that this table has ever stored. */
+  int getLargestRecordBytes() {
+    return largestRecordBytes;
   }
 
   long getSlotCount() {
@@ -369,6 +376,7 @@ final class RecordTable {
     summaries.changeDigest(partition, keyHash, digestChange);
     index.addRecordBytes(subTable, size - oldSize);
     recordBytes += size - oldSize;
+    largestRecordBytes = Math.max(largestRecordBytes, size);
     if (subTable.isOverloaded()) { // Last, because a split may read the records and the digests.
       expand(partition, index, subTable);
     }

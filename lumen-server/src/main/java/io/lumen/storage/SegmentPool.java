@@ -17,13 +17,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariants: one directory change runs at a time, so the files never have a gap after a crash.
  * A segment is writable only when its name is durable, and is recycled or deleted only when a
  * durable commit has retired it.
+ *
+ * <p>Writes leave the space in which cleaning frees each segment in turn, even if all are live. To
+ * free a segment, it copies up to the next checkpoint, while the segment that it recycled before is
+ * the last one, and so not writable. That takes two segments, a checkpoint spacing and a commit,
+ * plus the padding of all copies so far.
  */
 final class SegmentPool {
   private static final long FULL_DISK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int SEGMENTS_PER_LIVE_DATA = 12;
 
+  /** Copies of 64 KiB or more in each commit take at most this much padding. */
+  private static final int LIVE_BYTES_PER_PADDING_BYTE = 16;
+
   private final Disk disk;
   private final Segments segments;
+  private final Checkpoints checkpoints;
   private final Scheduler eventLoop;
 
   /** Receives null after each change that may have added space, or a fatal failure. */
@@ -45,11 +54,13 @@ final class SegmentPool {
   SegmentPool(
       Disk disk,
       Segments segments,
+      Checkpoints checkpoints,
       StorageConfig config,
       Scheduler eventLoop,
       Consumer<@Nullable Throwable> listener) {
     this.disk = disk;
     this.segments = segments;
+    this.checkpoints = checkpoints;
     this.config = config;
     this.eventLoop = eventLoop;
     this.listener = listener;
@@ -60,13 +71,39 @@ final class SegmentPool {
             .orElse(config.minSegmentBytes());
   }
 
-  /** Returns the space that only cleaning and metadata may use: enough to empty one segment. */
-  long getReserveBytes() {
-    return getReserveBytes(largestSegmentBytes);
+  /** Returns the space between {@code position} and the reserve for cleaning and metadata. */
+  long getUnreservedBytes(long position) {
+    return segments.getEnd() - position - getReserveBytes(largestSegmentBytes);
   }
 
+  /** Includes the last segment. */
   private long getReserveBytes(long segmentBytes) {
-    return segmentBytes + config.minSegmentBytes() + config.commitBufferBytes();
+    return 2 * segmentBytes + config.minSegmentBytes() + config.commitBufferBytes();
+  }
+
+  /** Returns whether {@code recordBytes} at {@code position} leave the reserve and the margin. */
+  boolean hasSpace(long position, int recordBytes, long currentLiveBytes) {
+    // A larger margin than cleaning can provide would block overwrites forever.
+    long availableBytes =
+        getReclaimableBytes(currentLiveBytes) - Math.max(recordBytes, getOverwriteBytes());
+    return getUnreservedBytes(position + recordBytes)
+        >= Math.clamp(availableBytes, 0, getMarginBytes(currentLiveBytes));
+  }
+
+  /** Returns the space for padding, an oversized commit, and the records that a write displaces. */
+  private long getMarginBytes(long currentLiveBytes) {
+    return currentLiveBytes / LIVE_BYTES_PER_PADDING_BYTE
+        + getCommitExcessBytes()
+        + DisplacementLimit.getMaxBytes(config);
+  }
+
+  private long getCommitExcessBytes() {
+    return Math.max(0, checkpoints.getLargestCommitBytes() - config.commitBufferBytes());
+  }
+
+  /** Returns the size of the overwrites for which even a full disk keeps space. */
+  private int getOverwriteBytes() {
+    return Math.min(config.commitBufferBytes() / 2, Frame.MAX_BODY_BYTES);
   }
 
   /** Returns the space outside the reserve that cleaning can provide with no new segment. */
@@ -76,8 +113,8 @@ final class SegmentPool {
         Math.max(
             Math.max(largestSegmentBytes, config.minSegmentBytes()),
             Math.min(currentLiveBytes / SEGMENTS_PER_LIVE_DATA, config.maxSegmentBytes()));
-    // The start of the log can be anywhere in the first segment, and the last is not writable.
-    long usableBytes = segments.getTotalBytes() - 2 * segmentBytes - getReserveBytes(segmentBytes);
+    // The start of the log can be anywhere in the first segment.
+    long usableBytes = segments.getTotalBytes() - segmentBytes - getReserveBytes(segmentBytes);
     return usableBytes - LogCleaner.getMinLogBytes(currentLiveBytes, config);
   }
 
@@ -86,7 +123,7 @@ final class SegmentPool {
    * have the space of one frame. {@code purpose} decides how much of the recovery reserve counts.
    */
   long getGrowthAllowanceBytes(long currentLiveBytes, Purpose purpose) {
-    int overwriteBytes = Math.min(config.commitBufferBytes() / 2, Frame.MAX_BODY_BYTES);
+    int overwriteBytes = getOverwriteBytes();
     long recoveryBytes =
         purpose.computeKeptReserveBytes(overwriteBytes / 2 + currentLiveBytes / 16);
     // A live byte takes 5/4 bytes in a cleaned log, and 1/12 in each of the three other segments.
@@ -194,10 +231,11 @@ final class SegmentPool {
   }
 
   private boolean isShortOfSpace() {
-    long headroomBytes = getReserveBytes() + 2L * config.commitBufferBytes() + largestSegmentBytes;
-    return segments.getWritableEnd() < requiredEnd + headroomBytes
+    long headroomBytes =
+        2L * config.commitBufferBytes() + Math.max(largestSegmentBytes, getMarginBytes(liveBytes));
+    return getUnreservedBytes(requiredEnd) < headroomBytes
         || getGrowthAllowanceBytes(liveBytes, Purpose.WRITE)
-            < config.commitBufferBytes() + largestSegmentBytes / 2;
+            < config.commitBufferBytes() + largestSegmentBytes / 2 + getCommitExcessBytes();
   }
 
   private long getTargetSegmentBytes() {
@@ -215,7 +253,9 @@ final class SegmentPool {
     }
     Segment oldest = segments.getFirst();
     boolean isRetired = oldest.end() <= retiredEnd;
-    long minReusableBytes = isDiskFull ? Disk.BLOCK_BYTES : getTargetSegmentBytes() / 4;
+    // Another process can take the space of a deleted segment, which the reserve may need.
+    boolean needsEverySegment = isDiskFull || getUnreservedBytes(requiredEnd) < 0;
+    long minReusableBytes = needsEverySegment ? Disk.BLOCK_BYTES : getTargetSegmentBytes() / 4;
     boolean isReusable = isRetired && oldest.getSize() >= minReusableBytes;
     // A cleaning pass retires many segments at once, and the log then consumes them one by one.
     long maxRetiredBytes = 2 * LogCleaner.getPassBytes(liveBytes, config) + 2 * largestSegmentBytes;

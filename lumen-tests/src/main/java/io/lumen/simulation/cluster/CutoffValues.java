@@ -103,6 +103,11 @@ final class CutoffValues {
     }
 
     @Override
+    public int getCopyCount() {
+      return delegate.getCopyCount();
+    }
+
+    @Override
     public void onApply(
         RecordBatch batch,
         int index,

@@ -178,6 +178,14 @@ class CutoffTrapTest {
 
   /** The homes insert the displaced records for longer than a fetch waits for its retry. */
   private static void displaceDuringClosing(CutoffScript script) {
+    for (SimulatedNode node : script.cluster.getNodes()) {
+      node.powerOff();
+      // With this commit buffer, the deletions are applied as one part.
+      node.setStorageConfig(ClusterSettings.FOR_LOAD.storage());
+      node.start();
+    }
+    script.cluster.waitUntilStable();
+    script.time = script.getNow() + 20;
     script.createCutoff();
     Map<String, String> expected = script.writeKeys(1000, 1, "x".repeat(8000));
     script.runPastTime();
