@@ -46,7 +46,6 @@ public final class ParallelAccess {
   private ShardTicket firstTicket = new ShardTicket(null);
   private ShardTicket lastTicket = firstTicket;
   private int admittedBytes;
-  private int receiveTime;
 
   ParallelAccess(
       RecordTable table,
@@ -90,7 +89,6 @@ public final class ParallelAccess {
     long averageBytes = 1 + table.getRecordBytes() / Math.max(1, table.getRecordCount());
     remainingLookupCount.set(
         averageBytes > MAX_AVERAGE_LOOKUP_BYTES ? 0 : maxLookupBytes / averageBytes);
-    receiveTime = Records.encodeReceiveTime(eventLoop.getUnixMillis());
     firstTicket = new ShardTicket(null);
     lastTicket = firstTicket;
     return admittedBytes;
@@ -159,8 +157,9 @@ public final class ParallelAccess {
     return Objects.requireNonNull(append).reserveRange(byteCount);
   }
 
-  int getReceiveTime() {
-    return receiveTime;
+  /** Reads the clock on the calling thread. */
+  int readReceiveTime() {
+    return Records.encodeReceiveTime(eventLoop.getUnixMillis());
   }
 
   long getOpenCommit() {

@@ -42,6 +42,9 @@ public final class RecordGroup {
   private final WriteResult[] selectionResults = new WriteResult[RecordBatch.MAX_RECORDS];
   private @Nullable ShardTicket ticket;
 
+  /** Read after the last frame, so that no pause can date a write before it was sent. */
+  private int receiveTime;
+
   private final ShardedRecords writes;
   private final IntArrayList writeEnds = new IntArrayList();
   private final WriteResult[] results = new WriteResult[ShardedRecords.CAPACITY];
@@ -103,6 +106,7 @@ public final class RecordGroup {
   public void takeTicket() {
     writes.sortByShard();
     keys.sortByShard();
+    receiveTime = access.readReceiveTime();
     ticket = countOperations(0, shardCount) == 0 ? null : access.createTicket();
   }
 
@@ -140,7 +144,7 @@ public final class RecordGroup {
     for (int rank = startRank; rank < endRank; rank += selection.getCount()) {
       writes.selectRanks(rank, endRank, selection);
       applier.storeBatch(
-          selection, access.getReceiveTime(), ConflictRule.EARLIER_RECEIVE_TIME, selectionResults);
+          selection, receiveTime, ConflictRule.EARLIER_RECEIVE_TIME, selectionResults);
       BitSet unstored = applier.getUnstoredIndexes();
       for (int next = -1; (next = unstored.nextSetBit(next + 1)) >= 0; ) {
         int index = writes.getIndex(rank + next);
@@ -179,7 +183,7 @@ public final class RecordGroup {
     for (int write = 0, start = 0; write < writeEnds.size(); start = writeEnds.getInt(write++)) {
       int end = writeEnds.getInt(write);
       selection.selectRange(writes.getRecords(), start, end);
-      range.appendRecords(selection, unstoredIndexes.get(start, end), access.getReceiveTime());
+      range.appendRecords(selection, unstoredIndexes.get(start, end), receiveTime);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 public final class BlockingScheduler implements Scheduler {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final LongSupplier nanoClock;
+  private volatile LongSupplier unixClock = System::currentTimeMillis;
 
   public BlockingScheduler() {
     this(System::nanoTime);
@@ -29,7 +30,12 @@ public final class BlockingScheduler implements Scheduler {
 
   @Override
   public long getUnixMillis() {
-    return System.currentTimeMillis();
+    return unixClock.getAsLong();
+  }
+
+  /** {@code millisSupplier} supplies {@link #getUnixMillis} from now on. */
+  public void setUnixClock(LongSupplier millisSupplier) {
+    unixClock = millisSupplier;
   }
 
   @Override

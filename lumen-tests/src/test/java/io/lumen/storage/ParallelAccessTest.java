@@ -7,6 +7,7 @@ import io.lumen.client.RecordList;
 import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.simulation.BlockingScheduler;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -15,8 +16,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +167,42 @@ class ParallelAccessTest {
         commit(store);
       }
     }
+  }
+
+  /** A frame that is read after a pause may have been sent during it, after a cut-off's time. */
+  @Test
+  void stampsAGroupWithTheClockAfterItsLastFrame() {
+    var clockMillis = new AtomicLong(1_800_000_000_000L);
+    scheduler.setUnixClock(clockMillis::get);
+    try (RecordStore store = openStore("parallel", CONFIG)) {
+      ParallelAccess access = store.getParallelAccess();
+      access.startPhase(1, Long.MAX_VALUE, Long.MAX_VALUE);
+      access.releaseShards();
+      RecordGroup target = access.getGroup(0);
+      for (Group group : createUniformGroups(1).subList(0, 2)) {
+        group.runOn(
+            target,
+            () -> {
+              clockMillis.addAndGet(2000);
+              target.takeTicket();
+              clockMillis.addAndGet(1000);
+            });
+      }
+      access.finishPhase();
+      assertThat(readReceiveTimes(store)).containsOnly(1_800_000_002L, 1_800_000_005L);
+      commit(store);
+    }
+
+    try (RecordStore replayed = openStore("parallel", CONFIG)) {
+      assertThat(readReceiveTimes(replayed)).containsOnly(1_800_000_002L, 1_800_000_005L);
+    }
+  }
+
+  private static Set<Long> readReceiveTimes(RecordStore store) {
+    Set<Long> times = new TreeSet<>();
+    store.visit(
+        0, Positions.END, (buffer, offset, _) -> times.add(Records.getReceiveTime(buffer, offset)));
+    return times;
   }
 
   @Test
