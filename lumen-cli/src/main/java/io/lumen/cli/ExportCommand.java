@@ -11,6 +11,7 @@ import io.lumen.backup.RecordEncoder;
 import io.lumen.backup.Selection;
 import io.lumen.client.LumenClient;
 import io.lumen.storage.DirectoryReader;
+import io.lumen.topology.DirectoryDamage;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -174,7 +175,7 @@ final class ExportCommand implements Callable<Integer> {
                   partition, (buffer, offset, _) -> visitor.accept(buffer, offset));
       exportRecords(new DirectorySource(partitions, selection, reader.isConverted()), encoder);
 
-      String damage = reader.findDamage();
+      String damage = DirectoryDamage.findUnrepairedDamage(reader);
       if (damage != null) {
         throw new CommandException(
             "The export can be imported, but lacks the records of damaged commits: " + damage);

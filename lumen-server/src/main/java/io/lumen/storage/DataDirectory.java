@@ -45,7 +45,13 @@ final class DataDirectory {
     CleanStopMarker marker = CleanStopMarker.findMarker(disk, files.keySet(), recovery);
     boolean isCleanlyStopped = marker != null;
     long diskId;
+    List<LogRange> knownDamage = stored == null ? List.of() : stored.knownDamage();
+    String damageReason =
+        wasEmpty ? null : recovery.findNewDamage(knownDamage, marker == null ? 0 : marker.commit());
     List<LogRange> damage = recovery.getDamage();
+    if (damage.isEmpty() && (damageReason != null || !knownDamage.isEmpty())) {
+      damage = List.of(LogRange.EMPTY);
+    }
     CleanStop original = null;
     if (stored == null) {
       lossReason =
@@ -65,8 +71,6 @@ final class DataDirectory {
       if (isCopy) {
         allocateCopiedSegments(recovery.getSegments());
       }
-      String damageReason =
-          recovery.findNewDamage(stored.knownDamage(), marker == null ? 0 : marker.commit());
       if (damageReason != null) {
         lossReason = damageReason;
         diskId = createId();
@@ -77,7 +81,7 @@ final class DataDirectory {
       } else {
         lossReason = null;
         diskId = config.isMovedDirectory() && move != null ? move.diskId() : stored.diskId();
-        damage = stored.knownDamage();
+        damage = knownDamage;
         original = diskId == stored.diskId() ? stored.original() : null;
       }
     }

@@ -23,6 +23,7 @@ public final class DirectoryReader implements AutoCloseable {
   private final long logId;
   private final boolean isConverted;
   private final @Nullable String damage;
+  private final @Nullable Identity identity;
   private Pass pass;
 
   private DirectoryReader(ReadOnlyDisk disk, long memoryLimitBytes) {
@@ -34,7 +35,7 @@ public final class DirectoryReader implements AutoCloseable {
           "Not a node's data directory, because it has no segment-*.log file: path="
               + disk.getPath(""));
     }
-    Identity identity = fileNames.contains(Identity.FILE_NAME) ? Identity.read(disk) : null;
+    identity = fileNames.contains(Identity.FILE_NAME) ? Identity.read(disk) : null;
     pass = new Pass(0);
     try {
       LogRecovery recovery =
@@ -87,9 +88,24 @@ public final class DirectoryReader implements AutoCloseable {
     return isConverted;
   }
 
-  /** Describes the commits that are unreadable, whose records are omitted, or returns null. */
+  /** Describes the unreadable commits that no start of the node has found, or returns null. */
   public @Nullable String findDamage() {
     return damage;
+  }
+
+  /** Returns whether a start has found unreadable commits, and has taken a new disk ID for that. */
+  public boolean hasKnownDamage() {
+    return identity != null && !identity.knownDamage().isEmpty();
+  }
+
+  /** Returns 0 without an identity file. */
+  public long getDiskId() {
+    return identity == null ? 0 : identity.diskId();
+  }
+
+  /** See {@link RecordStore#getMetadata}. */
+  public byte @Nullable [] getMetadata(String key) {
+    return pass.metadata.get(key);
   }
 
   /**
@@ -117,13 +133,10 @@ public final class DirectoryReader implements AutoCloseable {
   private final class Pass {
     final SlabAllocator allocator = new SlabAllocator(Memory.select(CONFIG), CONFIG.pageBytes());
     final RecordTable table = new RecordTable(allocator);
+    final MetadataTable metadata = new MetadataTable();
     final TableLoader loader =
         new TableLoader(
-            table,
-            null,
-            allocator,
-            new MetadataTable(),
-            new SerialLoader(this::isLoaded, () -> {}));
+            table, null, allocator, metadata, new SerialLoader(this::isLoaded, () -> {}));
     final int firstPartition;
     int endPartition = Partitions.COUNT;
 

@@ -39,6 +39,9 @@ record Identity(
 
   /** The log positions {@code [from, to)}. */
   record LogRange(long from, long to) {
+    /** As known damage, it stands for lost commits of which the log has no trace. */
+    static final LogRange EMPTY = new LogRange(0, 0);
+
     boolean contains(LogRange other) {
       return from <= other.from && other.to <= to;
     }

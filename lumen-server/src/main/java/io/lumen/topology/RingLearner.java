@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RingLearner {
   private static final Logger LOG = LoggerFactory.getLogger(RingLearner.class);
-  private static final String METADATA_KEY = "ring";
+  static final String METADATA_KEY = "ring";
   private static final int MIN_STORING_RACKS = 2;
   private static final long FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
