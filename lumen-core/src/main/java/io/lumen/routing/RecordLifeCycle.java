@@ -64,7 +64,7 @@ public final class RecordLifeCycle {
    */
   public void checkWritable(long generation, long writerTime) {
     if (Records.needsTrailer(generation, writerTime)) {
-      checkClock(generation, writerTime, scheduler.getUnixMillis());
+      checkClock(generation, writerTime, environment.limitClock().getAsLong());
       if (lacksGenerationLevel()) {
         throw createLevelFailure(environment.getFeatureLevel());
       }
@@ -101,7 +101,7 @@ public final class RecordLifeCycle {
   <T> CompletableFuture<T> runIfWritable(RecordList records, Supplier<CompletableFuture<T>> write) {
     try {
       if (needsGenerationLevel(records)) {
-        checkClock(records, scheduler.getUnixMillis());
+        checkClock(records, environment.limitClock().getAsLong());
         if (lacksGenerationLevel()) {
           throw createLevelFailure(environment.getFeatureLevel());
         }

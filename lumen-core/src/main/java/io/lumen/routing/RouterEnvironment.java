@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
  * What a {@link Router} shares with the client or node that it runs in.
  *
  * @param localDiskId gives the disk of the node in this process, or 0 in a client
+ * @param limitClock gives the Unix milliseconds that limit the times and generations of writes
  */
 public record RouterEnvironment(
     Scheduler scheduler,
@@ -28,7 +29,8 @@ public record RouterEnvironment(
     Pacer pacer,
     RequestMetrics metrics,
     RandomGenerator random,
-    LongSupplier localDiskId) {
+    LongSupplier localDiskId,
+    LongSupplier limitClock) {
   private static final long LINK_EXPIRY_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   int getFeatureLevel() {
@@ -57,7 +59,8 @@ public record RouterEnvironment(
         Pacer.forClient(scheduler, config.lingerNanos()),
         new MetricsReporter(scheduler, links, random, directory::getFeatureLevel),
         random,
-        () -> 0);
+        () -> 0,
+        scheduler::getUnixMillis);
   }
 
   private record ClientLinkOwner(Directory directory) implements LinkOwner {

@@ -67,8 +67,9 @@ public final class NetworkCheck {
     }
     long datagramCount = membership.getUdpDatagramCount(call.caller().getDiskId());
     call.reply(
-        new ByteSink(Long.BYTES + paddingBytes)
+        new ByteSink(2 * Long.BYTES + paddingBytes)
             .putLong(datagramCount)
+            .putLong(context.scheduler.getUnixMillis())
             .put(ByteBuffer.allocate(paddingBytes))
             .toBuffer());
   }

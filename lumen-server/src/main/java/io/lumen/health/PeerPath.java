@@ -85,7 +85,12 @@ final class PeerPath {
     isProbing = false;
     if (reply != null && reply.status() == Status.OK) {
       previousDeliveredDatagramCount = deliveredDatagramCount;
-      deliveredDatagramCount = new ByteSource(reply.body()).getLong();
+      var source = new ByteSource(reply.body());
+      deliveredDatagramCount = source.getLong();
+      // Release 0.4.0 sends no clock.
+      if (source.hasRemaining()) {
+        links.recordClock(diskId, source.getLong());
+      }
       wasAnswered = true;
       wasAnswerDelayed =
           link.isEstablished()

@@ -259,7 +259,8 @@ public final class Node implements StatusSource {
             context.pacer,
             context.statistics,
             random,
-            context::getDiskId),
+            context::getDiskId,
+            context.clocks::getGatewayUnixMillis),
         routerConfig);
   }
 

@@ -1,19 +1,29 @@
 package io.lumen.peer;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import io.lumen.network.Scheduler;
+import io.lumen.ring.Member;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The clocks that co-replicas stated in their handshakes. With them, a home whose own clock is
- * behind takes the generations that the other homes take. One wrong clock among them has no effect.
+ * The clocks that co-replicas last stated, in a handshake or in the reply to a path check. The
+ * event loop owns it, and workers read it during a phase.
+ *
+ * <p>Invariant: while two other racks are known, the wrong clocks of one rack, which may be this
+ * node's, move a home's limit by at most a minute, and make no arrival earlier.
  */
 public final class PeerClocks {
+  /** Exceeds the transit time of a stated clock, which a link's request timeout bounds. */
+  private static final long MAX_LEAD_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
   private final Scheduler scheduler;
 
   /**
@@ -21,8 +31,10 @@ public final class PeerClocks {
    */
   private final Map<Long, Long> offsetMillisByDiskId = new HashMap<>();
 
-  /** Null until two co-replicas have stated their clocks. */
-  private @Nullable Long secondHighestOffsetMillis;
+  private Set<Member> coReplicas = Set.of();
+
+  /** The median offset of each rack's co-replicas: at most the two highest, in descending order. */
+  private List<Long> rackOffsetsMillis = List.of();
 
   PeerClocks(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -31,25 +43,51 @@ public final class PeerClocks {
   /** Any node may become a co-replica later, without another handshake. */
   void recordClock(long diskId, long unixMillis) {
     offsetMillisByDiskId.put(diskId, unixMillis - getMonotonicMillis());
+    selectClocks(coReplicas);
   }
 
-  /** Selects the clocks that count. Call it after each handshake and ring change. */
-  void selectClocks(Set<Long> coReplicaDiskIds) {
-    secondHighestOffsetMillis =
-        coReplicaDiskIds.stream()
-            .map(offsetMillisByDiskId::get)
-            .filter(Objects::nonNull)
+  /** Selects the clocks that count. Call it after each ring change. */
+  void selectClocks(Set<Member> newCoReplicas) {
+    coReplicas = newCoReplicas;
+    rackOffsetsMillis =
+        coReplicas.stream()
+            .filter(member -> offsetMillisByDiskId.containsKey(member.diskId()))
+            .collect(
+                groupingBy(
+                    Member::rack, mapping(it -> offsetMillisByDiskId.get(it.diskId()), toList())))
+            .values()
+            .stream()
+            .map(offsets -> offsets.stream().sorted().toList().get(offsets.size() / 2))
             .sorted(Comparator.reverseOrder())
-            .skip(1)
-            .findFirst()
-            .orElse(null);
+            .limit(2)
+            .toList();
   }
 
-  /** Returns this node's clock, or else the later time that two co-replicas have reached. */
+  /** Returns this node's clock, or else the later time that two other racks have reached. */
+  public long getArrivalUnixMillis() {
+    return rackOffsetsMillis.size() < 2 ? scheduler.getUnixMillis() : getGatewayUnixMillis();
+  }
+
+  /**
+   * Returns the clock by which a home limits times and generations: that of arrivals, unless it is
+   * far ahead of all other racks.
+   */
   public long getUnixMillis() {
-    return secondHighestOffsetMillis == null
+    return rackOffsetsMillis.isEmpty()
         ? scheduler.getUnixMillis()
-        : Math.max(scheduler.getUnixMillis(), secondHighestOffsetMillis + getMonotonicMillis());
+        : Math.min(
+            getArrivalUnixMillis(),
+            rackOffsetsMillis.getFirst() + getMonotonicMillis() + MAX_LEAD_MILLIS);
+  }
+
+  /**
+   * Returns the clock by which a write is invalid, and not merely refused for now. It also follows
+   * a single known rack.
+   */
+  public long getGatewayUnixMillis() {
+    return rackOffsetsMillis.isEmpty()
+        ? scheduler.getUnixMillis()
+        : Math.max(scheduler.getUnixMillis(), rackOffsetsMillis.getLast() + getMonotonicMillis());
   }
 
   private long getMonotonicMillis() {

@@ -98,10 +98,11 @@ public final class PeerLinks implements LinkOwner {
 
   public void onRingChanged(Ring ring) {
     coReplicaDiskIds.clear();
-    for (Member member : ring.findCoReplicas(context.getDiskId())) {
+    Set<Member> coReplicas = ring.findCoReplicas(context.getDiskId());
+    for (Member member : coReplicas) {
       coReplicaDiskIds.add(member.diskId());
     }
-    context.clocks.selectClocks(coReplicaDiskIds);
+    context.clocks.selectClocks(coReplicas);
     updateAdmittedRunIds();
     connectCoReplicas();
   }
@@ -185,10 +186,14 @@ public final class PeerLinks implements LinkOwner {
       link.send(FrameType.HELLO, createHello(true, 0).encode(), (unused, reply) -> {});
       link.close("its disk was rolled back");
     } else {
-      context.clocks.recordClock(remote.diskId(), remote.unixMillis());
-      context.clocks.selectClocks(coReplicaDiskIds);
+      recordClock(remote.diskId(), remote.unixMillis());
       listener.onLinkEstablished(link);
     }
+  }
+
+  /** Records the clock that a peer has just stated. */
+  public void recordClock(long diskId, long unixMillis) {
+    context.clocks.recordClock(diskId, unixMillis);
   }
 
   @Override

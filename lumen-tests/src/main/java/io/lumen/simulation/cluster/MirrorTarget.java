@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
@@ -42,6 +43,10 @@ final class MirrorTarget {
             this::writeRecords, this::readKeys, true, warnings, new LongAdder(), new LongAdder());
   }
 
+  private static boolean usesOwnClock(SimulatedNode node) {
+    return node.getContext().clocks.getUnixMillis() >= node.getContext().scheduler.getUnixMillis();
+  }
+
   void mergePage(RecordList records) {
     for (int index = 0; index < records.size(); index++) {
       Meter meter = source.getMeters().find(records.getKey(index));
@@ -53,6 +58,12 @@ final class MirrorTarget {
     }
     long offsetMillis = source.getLatestUnixMillis() - target.getSimulation().getUnixMillis();
     target.getNodes().forEach(node -> node.setClockOffsetMillis(offsetMillis));
+    // A home follows a step of its clock only once its co-replicas have stated theirs.
+    target
+        .getSimulation()
+        .runUntil(
+            () -> target.getNodes().stream().allMatch(MirrorTarget::usesOwnClock),
+            TimeUnit.SECONDS.toNanos(10));
     client.thread().getProcess().setClockOffsetMillis(offsetMillis);
     try {
       writer.processRecords(records);

@@ -2,13 +2,18 @@ package io.lumen.simulation.cluster;
 
 import static io.lumen.protocol.Outcome.OVERLOADED;
 import static io.lumen.protocol.Outcome.SAVED;
+import static io.lumen.protocol.Outcome.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +84,64 @@ class WriterTimeTest extends RawRecordFixture {
         .failsWithin(0, TimeUnit.SECONDS)
         .withThrowableOfType(ExecutionException.class)
         .withMessageContaining("at most 60 s ahead");
+  }
+
+  /** Returns the outcomes of a write through the gateway of node 0. */
+  private List<Outcome> writeThroughGateway(RecordList records) {
+    var gateway = getNode(0).getGateway();
+    return List.of(
+        cluster.join(
+            CompletableFuture.completedFuture(records)
+                .thenComposeAsync(gateway.router()::write, gateway.thread()::execute)));
+  }
+
+  @Test
+  void gatewayWhoseClockIsBehindTakesThePresentTimeAndGeneration() {
+    getNode(0).setClockOffsetMillis(-TimeUnit.DAYS.toMillis(2));
+
+    assertThat(writeThroughGateway(createReading(1000 * startSeconds, 0, "a")))
+        .containsExactly(SAVED);
+    assertThatThrownBy(() -> writeThroughGateway(createReading(0, 70, "b")))
+        .hasMessageContaining("at most 60 s ahead");
+  }
+
+  /** Its home cannot tell which clock is right, and so refuses the write for now. */
+  @Test
+  void gatewayThatKnowsOnlyOneOtherClockDoesNotCallItsTimeInvalid() {
+    getNode(2).kill();
+    getNode(0).kill();
+    getNode(0).start();
+    getNode(0).setClockOffsetMillis(-TimeUnit.HOURS.toMillis(1));
+    runForSeconds(10);
+
+    assertThat(writeThroughGateway(createReading(0, 0, "a"))).containsAnyOf(OVERLOADED, TIMEOUT);
+  }
+
+  @Test
+  void homeWhoseClockIsAheadRefusesWhatTheOthersRefuse() {
+    long leadSeconds = TimeUnit.DAYS.toSeconds(365);
+    getNode(0).setClockOffsetMillis(1000 * leadSeconds);
+
+    assertThat(writeThroughGateway(createReading(1000 * (startSeconds + leadSeconds), 0, "a")))
+        .containsExactly(OVERLOADED);
+    assertThat(writeThroughGateway(createReading(0, leadSeconds, "b"))).containsExactly(OVERLOADED);
+    assertThat(inspectRecord(getNode(0), KEY).getVersion(0)).isEqualTo(KeyVersion.NEVER_WRITTEN);
+  }
+
+  @Test
+  void correctedClocksOfCoReplicasCountWithoutAHandshake() {
+    List<SimulatedNode> coReplicas = List.of(getNode(1), getNode(2));
+    coReplicas.forEach(node -> node.setClockOffsetMillis(TimeUnit.HOURS.toMillis(1)));
+    getNode(0).getProcess().resetConnections();
+    runForSeconds(5);
+    assertThat(getNode(0).getContext().clocks.getUnixMillis() / 1000)
+        .isGreaterThan(startSeconds + 3600);
+
+    coReplicas.forEach(node -> node.setClockOffsetMillis(0));
+    runForSeconds(5);
+
+    assertThat(getNode(0).getContext().clocks.getUnixMillis())
+        .isCloseTo(cluster.getSimulation().getUnixMillis(), within(1000L));
   }
 
   @Test
