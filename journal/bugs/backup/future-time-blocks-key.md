@@ -1,6 +1,6 @@
 # An imported time in the future blocked its key
 
-Status: fixed.
+Status: fixed. The limit has since [become a minute](../cutoffs/import-bills-later-reading.md).
 
 With `--time-format`, the placeholder `9999-12-31`, or the year 99 with `yy`, became a sequence that superseded every later reading. The import exited with 0.
 

@@ -4,7 +4,9 @@ import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.WriterTimes;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 
 /**
  * One row of a file: a whole version of one key.
@@ -13,7 +15,12 @@ import java.nio.ByteBuffer;
  * @param receiveTime in Unix seconds, or {@link #NO_RECEIVE_TIME}
  */
 record BackupRecord(
-    Reading reading, long generation, boolean isTombstone, long receiveTime, Ambiguity ambiguity) {
+    Reading reading,
+    long generation,
+    boolean isTombstone,
+    long receiveTime,
+    TimeSource timeSource,
+    Ambiguity ambiguity) {
   static final long NO_RECEIVE_TIME = -1;
 
   /** The value encodings of the rows with no value. Release 0.1.0 rejects them. */
@@ -31,6 +38,26 @@ record BackupRecord(
     UNCONVERTED_DIRECTORY,
     /** A clock change repeats the row's local time. The sequence is the later instant. */
     REPEATED_LOCAL_TIME
+  }
+
+  /** Where the row has its {@code receiveTime}. */
+  enum TimeSource {
+    /** The column lumen_received_at, which restores what a cluster has stored. */
+    RECEIVE_TIME,
+    /** The column time, which is a writer's time. */
+    TIME_COLUMN,
+    /** A writer's time, from which the import has derived the sequence. */
+    SEQUENCE
+  }
+
+  /** Creates a record as an export has it. */
+  BackupRecord(
+      Reading reading,
+      long generation,
+      boolean isTombstone,
+      long receiveTime,
+      Ambiguity ambiguity) {
+    this(reading, generation, isTombstone, receiveTime, TimeSource.RECEIVE_TIME, ambiguity);
   }
 
   /** Copies an encoded record. */
@@ -77,6 +104,18 @@ record BackupRecord(
     return ambiguity == Ambiguity.REPEATED_LOCAL_TIME;
   }
 
+  private boolean hasWriterTime() {
+    return timeSource != TimeSource.RECEIVE_TIME;
+  }
+
+  boolean needsGenerationLevel() {
+    return generation > 0 || hasWriterTime();
+  }
+
+  boolean hasTimeSequence() {
+    return timeSource == TimeSource.SEQUENCE;
+  }
+
   /** Returns the value encoding of a tombstone. */
   String getTombstoneLabel() {
     return isResetMarker() ? RESET_LABEL : DELETED_LABEL;
@@ -87,14 +126,28 @@ record BackupRecord(
     return generation == 0 ? "" : Long.toString(generation);
   }
 
-  /** Adds the version to write. */
-  void addTo(RecordList versions) {
+  /**
+   * Returns the time to send as a writer's time, or {@link WriterTimes#NONE}. A restored time that
+   * is still ahead of {@code clockMillis} was one, and a home would lower it to its own clock.
+   */
+  long findWriterTime(long clockMillis) {
+    boolean isAhead =
+        receiveTime > clockMillis / 1000 && receiveTime <= WriterTimes.computeLimit(clockMillis);
+    return hasWriterTime() || isAhead ? receiveTime : WriterTimes.NONE;
+  }
+
+  /** Adds the version to write, with the result of {@link #findWriterTime}. */
+  void addTo(RecordList versions, long writerTime) {
+    byte[] key = reading.key();
     if (isTombstone) {
-      versions.addTombstone(reading.key(), generation, reading.sequence());
+      versions.addTombstone(key, generation, reading.sequence(), writerTime);
+    } else if (writerTime == WriterTimes.NONE) {
+      versions.add(key, generation, reading.sequence(), reading.value());
     } else {
-      versions.add(reading.key(), generation, reading.sequence(), reading.value());
+      versions.add(
+          key, generation, reading.sequence(), Instant.ofEpochSecond(writerTime), reading.value());
     }
-    if (receiveTime != NO_RECEIVE_TIME) {
+    if (writerTime == WriterTimes.NONE && receiveTime != NO_RECEIVE_TIME) {
       Records.setRestoredReceiveTime(
           versions.getBuffer(), versions.getOffset(versions.size() - 1), receiveTime);
     }

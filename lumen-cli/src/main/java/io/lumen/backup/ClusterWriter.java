@@ -1,13 +1,17 @@
 package io.lumen.backup;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.lumen.client.LumenClient;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Generations;
-import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Versions;
 import io.lumen.protocol.WriterTimes;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.Ring;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 
@@ -22,32 +26,61 @@ final class ClusterWriter implements ImportTarget {
   /** Below the generation level, no write can raise a key's generation, not even to a count. */
   @Override
   public void checkGenerationSupport() {
-    if (!client.isWriteSupported(Generations.MAX_COUNT + 1, WriterTimes.NONE)) {
+    if (!hasGenerationLevel()) {
       throw new BackupException(
-          ("The file has generations, which need feature level %d, but the cluster's level is"
+          ("The file has generations or times of readings, which need feature level %d, but the cluster's level is"
                   + " lower; it rises once every node is upgraded and running")
               .formatted(Versions.GENERATION_LEVEL));
     }
   }
 
+  private boolean hasGenerationLevel() {
+    return client.isWriteSupported(Generations.MAX_COUNT + 1, WriterTimes.NONE);
+  }
+
   @Override
-  public List<KeyVersion> readVersions(List<BackupRecord> records) {
+  public List<StoredVersion> readVersions(List<BackupRecord> records) {
     var keys = new RecordList();
     records.forEach(record -> keys.addKey(record.reading().key()));
     try {
       RecordList stored = client.getAllAsync(keys).join();
-      return IntStream.range(0, stored.size()).mapToObj(stored::getVersion).toList();
+      long cutoffTime = findUnclosedCutoffTime();
+      return IntStream.range(0, stored.size())
+          .mapToObj(
+              index ->
+                  new StoredVersion(
+                      stored.getVersion(index),
+                      stored.getReceiveTime(index),
+                      stored.getWriterTime(index) != WriterTimes.NONE,
+                      stored.getReceiveTime(index) > cutoffTime))
+          .toList();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 
+  /** Returns the time of the earliest cut-off that is not closed, or {@link Long#MAX_VALUE}. */
+  private long findUnclosedCutoffTime() {
+    Ring ring =
+        client.callRouter(router -> completedFuture(router.getEnvironment().directory().getRing()));
+    return Objects.requireNonNull(ring).getCutoffs().cutoffs().stream()
+        .filter(Cutoff::isUnclosed)
+        .mapToLong(Cutoff::time)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   @Override
   public List<Outcome> writeRecords(List<BackupRecord> records) {
     var versions = new RecordList();
-    records.forEach(record -> record.addTo(versions));
-    if (versions.findMaxGeneration() > 0) {
+    if (records.stream().anyMatch(BackupRecord::needsGenerationLevel)) {
       checkGenerationSupport();
+    }
+    boolean acceptsWriterTimes = hasGenerationLevel();
+    long clockMillis = System.currentTimeMillis();
+    for (BackupRecord record : records) {
+      record.addTo(
+          versions, acceptsWriterTimes ? record.findWriterTime(clockMillis) : WriterTimes.NONE);
     }
     return client.putVersions(versions);
   }

@@ -20,7 +20,9 @@ enum Column {
   /** Only in the export of an unconverted directory. */
   LUMEN_ORIGIN,
   /** Never exported: the name that the other interfaces give the generation. */
-  GENERATION;
+  GENERATION,
+  /** Never exported: the name that the other interfaces give a writer's time. */
+  TIME;
 
   private static final Column[] ALL = values();
   static final int COUNT = ALL.length;

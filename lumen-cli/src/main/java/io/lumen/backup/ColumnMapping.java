@@ -96,11 +96,7 @@ public record ColumnMapping(
     SequenceFormat.Sequence sequence = sequenceFormat.parseSequence(joinSequenceCells(cellGetter));
     row.setCell(Column.SEQUENCE, sequence.cell());
     row.hasRepeatedTime = sequence.isRepeatedTime();
-    if (!sequenceFormat.equals(SequenceFormat.INTEGER)) {
-      // Cut-offs select by this time, so that a file of late readings reaches the bill.
-      long unixSeconds = Long.parseLong(sequence.cell()) / 1000;
-      row.setCell(Column.LUMEN_RECEIVED_AT, Long.toString(unixSeconds));
-    }
+    row.hasTimeSequence = !sequenceFormat.equals(SequenceFormat.INTEGER);
     row.setCell(Column.KEY, joinKeyCells(cellGetter));
     row.setCell(Column.VALUE, removeTextFormula(cellGetter.apply(valueColumn)));
     if (generationColumn != null) {

@@ -41,7 +41,8 @@ final class GenerationCells {
     long generation = parseExportedCell(row.getTrimmedCell(Column.LUMEN_GENERATION));
     generation = combine(generation, parseUnselectedCell(row.getTrimmedCell(Column.GENERATION)));
     generation = combine(generation, parseNumber(row.getSequencePrefix()));
-    if (generation > Generations.MAX_COUNT) {
+    // A cluster may have stored such a generation, which then fails only its own row of a backup.
+    if (generation > Generations.MAX_COUNT && row.findCell(Column.LUMEN_EXPORT) == null) {
       Generations.checkClock(generation, System.currentTimeMillis());
     }
     return Math.max(0, generation);

@@ -23,8 +23,15 @@ public final class ImportSummary {
             + " this cluster, and that has had no recover since, add --trust-generations"),
     TIME_CONFLICT(
         "the local time is ambiguous, because a clock change makes it occur twice, and the key has"
-            + " no later reading; import these rows with offsets, or with their offset as"
-            + " --time-zone");
+            + " no later reading, or only one after a cut-off that is not closed; import these rows"
+            + " with offsets, or with their offset as --time-zone"),
+    FUTURE_GENERATION(
+        "the generation is over one day ahead of the clock; check that clock, or write the reading"
+            + " with a correct generation"),
+    SEQUENCE_CONFLICT(
+        "--time-format makes the time the sequence, which would replace a later reading, or block"
+            + " a meter whose sequences are not Unix milliseconds; import these rows with the"
+            + " meter's own sequences, and their Unix seconds in a column named time");
 
     /** Empty unless this is a conflict. */
     private final String conflictCause;

@@ -1,7 +1,6 @@
 package io.lumen.backup;
 
 import io.lumen.client.LumenException;
-import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import java.util.List;
 
@@ -10,11 +9,11 @@ import java.util.List;
  * retry may succeed, and {@link BackupException} if none can.
  */
 interface ImportTarget {
-  /** Throws unless the store accepts generations above 0. */
+  /** Throws unless the store accepts generations above 0, and writers' times. */
   void checkGenerationSupport();
 
   /** Returns the stored version of each record's key. */
-  List<KeyVersion> readVersions(List<BackupRecord> records);
+  List<StoredVersion> readVersions(List<BackupRecord> records);
 
   /** Writes the records unchanged, and returns the outcome of each. */
   List<Outcome> writeRecords(List<BackupRecord> records);

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,14 +28,26 @@ public final class Importer {
   private final ImportSummary summary = new ImportSummary();
   private final RowMerger merger;
   private final AtomicLong checkedCount = new AtomicLong();
-  private boolean hasGenerations;
+  private boolean needsGenerationLevel;
   private boolean hasComparedRows;
 
   /** The checked file, if the order of its rows can decide the result. */
   private @Nullable Path fileToRank;
 
-  /** The highest version in {@link #fileToRank} of each key that needs a comparison. */
-  private final Map<ByteBuffer, KeyVersion> highestVersionsByKey = new HashMap<>();
+  /** The highest rank in {@link #fileToRank} of each key that needs a comparison. */
+  private final Map<ByteBuffer, Rank> highestVersionsByKey = new HashMap<>();
+
+  /**
+   * A recovery may have superseded any version of an unconverted directory, so those are lowest.
+   */
+  private record Rank(boolean isConverted, KeyVersion version) {
+    static final Comparator<Rank> ORDER =
+        Comparator.comparing(Rank::isConverted).thenComparing(Rank::version);
+
+    Rank(BackupRecord record) {
+      this(!record.isUnconverted(), record.getVersion());
+    }
+  }
 
   /**
    * Creates an import into the cluster of {@code client}.
@@ -72,10 +85,10 @@ public final class Importer {
             file,
             (record, _) -> {
               checkedCount.incrementAndGet();
-              hasGenerations |= record.generation() > 0;
+              needsGenerationLevel |= record.needsGenerationLevel();
               hasComparedRows |= isRanked(record);
             });
-    if (hasGenerations) {
+    if (needsGenerationLevel) {
       target.checkGenerationSupport();
     }
     fileToRank = hasComparedRows && !hasUniqueKeys ? file : null;
@@ -105,14 +118,14 @@ public final class Importer {
         file,
         (record, _) -> {
           if (isRanked(record)) {
-            highestVersionsByKey.put(record.wrapKey(), record.getVersion());
+            highestVersionsByKey.put(record.wrapKey(), new Rank(record));
           }
         });
     parseFile(
         file,
         (record, _) -> {
           if (compareWithHighest(record) > 0) {
-            highestVersionsByKey.put(record.wrapKey(), record.getVersion());
+            highestVersionsByKey.put(record.wrapKey(), new Rank(record));
           }
         });
   }
@@ -123,10 +136,10 @@ public final class Importer {
 
   /** Returns -1 if the key needs no comparison, or the record is never written. */
   private int compareWithHighest(BackupRecord record) {
-    KeyVersion highest = highestVersionsByKey.get(record.wrapKey());
+    Rank highest = highestVersionsByKey.get(record.wrapKey());
     return highest == null || record.hasRepeatedTime()
         ? -1
-        : record.getVersion().compareTo(highest);
+        : Rank.ORDER.compare(new Rank(record), highest);
   }
 
   private boolean parseFile(Path file, ObjLongConsumer<BackupRecord> consumer) throws IOException {

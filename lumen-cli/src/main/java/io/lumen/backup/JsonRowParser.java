@@ -14,7 +14,7 @@ final class JsonRowParser implements RowParser {
   private final JsonParser parser;
   private final @Nullable ColumnMapping mapping;
   private final List<String> selectors;
-  private final UnselectedGenerations generations = new UnselectedGenerations();
+  private final UnselectedColumns unselectedColumns = new UnselectedColumns();
   private long lineNumber;
   private boolean isInsideRow;
 
@@ -48,6 +48,7 @@ final class JsonRowParser implements RowParser {
     var row = new Row(lineNumber);
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       Column column = Column.find(name);
+      parser.nextToken();
       String text = readValue(column == null ? null : column.label);
       if (column != null && text != null) {
         row.setCell(column, text);
@@ -62,12 +63,13 @@ final class JsonRowParser implements RowParser {
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       ColumnMapping.checkLabel(name);
       String selector = findSelector(name);
-      Column generationColumn = UnselectedGenerations.findColumn(fieldMapping, name);
-      String text = readValue(selector == null && generationColumn != null ? name : selector);
+      Column column = selector == null ? UnselectedColumns.findColumn(fieldMapping, name) : null;
+      boolean isOtherData = parser.nextToken().isStructStart() && column == Column.TIME;
+      String text = readValue(column == null || isOtherData ? selector : name);
       if (text != null && selector != null && cells.put(selector, text) != null) {
         throw new IllegalArgumentException(selector + " appears twice");
-      } else if (text != null && selector == null && generationColumn != null) {
-        generations.setCell(row, generationColumn, text);
+      } else if (text != null && column != null) {
+        unselectedColumns.setCell(row, column, text);
       }
     }
     fieldMapping.setSelectedCells(row, selector -> getRequiredCell(cells, selector));
@@ -90,9 +92,11 @@ final class JsonRowParser implements RowParser {
     return cell;
   }
 
-  /** Returns the text of the next value, or null for a null. Without a label it skips the value. */
+  /**
+   * Returns the text of the current value, or null for a null. Without a label it skips the value.
+   */
   private @Nullable String readValue(@Nullable String label) throws IOException {
-    JsonToken value = parser.nextToken();
+    JsonToken value = parser.currentToken();
     if (label == null || value == JsonToken.VALUE_NULL) {
       parser.skipChildren();
       return null;

@@ -22,7 +22,7 @@ public final class KeyFile {
   /**
    * Returns the distinct keys in order. It takes UTF-8, or UTF-16 with a byte order mark, and any
    * line ends. It skips empty lines, and strips white space and trailing separators, except within
-   * double quotes.
+   * double quotes. {@code ="0042"} is the key 0042.
    *
    * @param name for errors
    */
@@ -32,7 +32,8 @@ public final class KeyFile {
     int lineNumber = 1;
     long heapBytes = 0;
     for (String line; (line = reader.readLine()) != null; lineNumber++) {
-      String key = unquoteKey(PADDING.matcher(line).replaceAll(""));
+      String cell = unquoteKey(PADDING.matcher(line).replaceAll(""));
+      String key = ColumnMapping.removeTextFormula(cell);
       heapBytes += HEAP_BYTES_PER_KEY + key.length();
       if (heapBytes > Runtime.getRuntime().maxMemory() / 2) {
         throw new BackupException(
@@ -41,6 +42,7 @@ public final class KeyFile {
       }
       if (!key.isEmpty()) {
         try {
+          ColumnMapping.checkNotRounded("1", cell);
           checkKey(key);
         } catch (IllegalArgumentException e) {
           throw new BackupException(

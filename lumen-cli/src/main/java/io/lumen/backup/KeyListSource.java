@@ -58,12 +58,15 @@ public final class KeyListSource extends ExportSource {
       records.removeUnstored();
       writeRecordList(records, selection, writer);
     }
-    if (!keys.isEmpty()
-        && absentKeys.size() == keys.size()
-        && keys.getLast().matches("(?s).*[,;\t].*")) {
+    if (!keys.isEmpty() && absentKeys.size() == keys.size() && writer.getRecordCount() == 0) {
+      String key = keys.get(keys.size() / 2); // Neither a header nor a totals row.
       throw new BackupException(
-          "No listed key has a reading, and %s looks like several columns; the file must have only the keys"
-              .formatted(Row.quote(keys.getLast())));
+          "No listed key has a reading, and %s %s"
+              .formatted(
+                  Row.quote(key),
+                  key.matches("(?s).*[,;\t].*")
+                      ? "looks like several columns; the file must have only the keys"
+                      : "is one of them; check that a spreadsheet has not changed the keys"));
     }
   }
 

@@ -17,8 +17,8 @@ final class MappedCsvRowParser implements RowParser {
   private final Consumer<String> notices;
   private final CsvLayout layout;
   private final Map<String, Integer> indexesBySelector = new HashMap<>();
-  private final Map<Integer, Column> generationColumnsByIndex = new HashMap<>();
-  private final UnselectedGenerations generations = new UnselectedGenerations();
+  private final Map<Integer, Column> unselectedColumnsByIndex = new HashMap<>();
+  private final UnselectedColumns unselectedColumns = new UnselectedColumns();
   private final CsvCellReader cellReader;
 
   MappedCsvRowParser(BufferedReader reader, ColumnMapping mapping, Consumer<String> notices)
@@ -28,7 +28,7 @@ final class MappedCsvRowParser implements RowParser {
     layout = CsvLayout.find(CsvCellReader.peekLines(reader), mapping);
     layout.labels().forEach(ColumnMapping::checkLabel);
     mapping.listSelectors().forEach(it -> indexesBySelector.put(it, layout.getColumnIndex(it)));
-    findGenerationColumns(layout.labels());
+    findUnselectedColumns(layout.labels());
     int skippedLineCount = layout.skippedLineCount();
     for (int lineIndex = 0; lineIndex < skippedLineCount; lineIndex++) {
       reader.readLine();
@@ -42,12 +42,12 @@ final class MappedCsvRowParser implements RowParser {
   }
 
   /** A later header may name the unselected columns differently. */
-  private void findGenerationColumns(List<String> labels) {
-    generationColumnsByIndex.clear();
+  private void findUnselectedColumns(List<String> labels) {
+    unselectedColumnsByIndex.clear();
     for (int index = 0; index < labels.size(); index++) {
-      Column column = UnselectedGenerations.findColumn(mapping, labels.get(index));
+      Column column = UnselectedColumns.findColumn(mapping, labels.get(index));
       if (column != null && !indexesBySelector.containsValue(index)) {
-        generationColumnsByIndex.put(index, column);
+        unselectedColumnsByIndex.put(index, column);
       }
     }
   }
@@ -59,7 +59,7 @@ final class MappedCsvRowParser implements RowParser {
         notices.accept(TotalsRowFilter.formatNotice(getLineNumber()));
       } else if (isHeader(cells)) {
         cellReader.checkPadding(cells);
-        findGenerationColumns(cells);
+        findUnselectedColumns(cells);
       } else {
         return toRow(cells);
       }
@@ -73,9 +73,9 @@ final class MappedCsvRowParser implements RowParser {
         cells, layout.columnCount(), Collections.max(indexesBySelector.values()));
     var row = new Row(getLineNumber());
     mapping.setSelectedCells(row, selector -> getRequiredCell(cells, selector));
-    generationColumnsByIndex.forEach(
+    unselectedColumnsByIndex.forEach(
         (index, column) ->
-            generations.setCell(row, column, index < cells.size() ? cells.get(index) : ""));
+            unselectedColumns.setCell(row, column, index < cells.size() ? cells.get(index) : ""));
     String key = requireNonNull(row.findCell(Column.KEY));
     // A spreadsheet can add up integer sequences, but not times.
     if (mapping.sequenceFormat().equals(SequenceFormat.INTEGER) && TotalsRowFilter.isLabel(key)) {

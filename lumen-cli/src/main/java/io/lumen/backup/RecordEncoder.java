@@ -111,9 +111,8 @@ public record RecordEncoder(FileFormat format, boolean isForSpreadsheet) {
     } else {
       writeField(Column.VALUE, Column.VALUE_ENCODING, reading.value(), generator);
     }
-    if (!mark.isEmpty()) {
-      generator.writeStringField(Column.LUMEN_EXPORT.label, mark);
-    }
+    // Also an empty mark identifies an export, of which a sort and a cut have removed the others.
+    generator.writeStringField(Column.LUMEN_EXPORT.label, mark);
     generator.writeNumberField(Column.LUMEN_RECEIVED_AT.label, record.receiveTime());
     if (record.generation() > 0) {
       generator.writeNumberField(Column.LUMEN_GENERATION.label, record.generation());

@@ -24,6 +24,9 @@ final class Row {
   /** In CSV, whether the row ends before a {@link Column} that the header names. */
   boolean lacksHeaderColumn;
 
+  /** Whether the sequence is the time of the reading, in Unix milliseconds. */
+  boolean hasTimeSequence;
+
   /** Whether the sequence is the later instant of a local time that occurs twice. */
   boolean hasRepeatedTime;
 

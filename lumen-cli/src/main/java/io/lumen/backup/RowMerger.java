@@ -17,7 +17,8 @@ import java.util.function.Function;
  * Makes one attempt to merge rows into the target, and counts their final results. Thread-safe.
  *
  * <p>Invariant: a row is written unchanged or not at all, and replaces a stored version only if
- * their order is known. See journal/decisions/import-of-versions.md.
+ * their order is known. A row that is not sent is superseded only if no cut-off needs it. See
+ * journal/decisions/import-of-versions.md.
  */
 final class RowMerger {
   /** A row to retry. */
@@ -50,7 +51,7 @@ final class RowMerger {
     List<Failure> failures = new ArrayList<>();
     List<ImportRow> staleRows = new ArrayList<>();
     callTarget(
-        rows,
+        selectWritableRows(rows, failures),
         target::writeRecords,
         failures,
         (row, outcome) -> {
@@ -77,10 +78,36 @@ final class RowMerger {
         (row, stored) ->
             summary.addResult(
                 row,
-                isOrderUnknown(row.record(), stored.generation())
+                isOrderUnknown(row.record(), stored.version().generation())
                     ? Result.ORDER_CONFLICT
                     : Result.SUPERSEDED));
     return failures;
+  }
+
+  /** Omits the rows in conflict. It reads the key of each row whose sequence is its time. */
+  private List<ImportRow> selectWritableRows(List<ImportRow> rows, List<Failure> failures) {
+    List<ImportRow> writableRows = new ArrayList<>();
+    List<ImportRow> timedRows = new ArrayList<>();
+    long maxGeneration = Generations.computeLimit(System.currentTimeMillis());
+    for (ImportRow row : rows) {
+      if (row.record().generation() > maxGeneration) {
+        summary.addResult(row, Result.FUTURE_GENERATION);
+      } else {
+        (row.record().hasTimeSequence() ? timedRows : writableRows).add(row);
+      }
+    }
+    callTarget(
+        timedRows,
+        target::readVersions,
+        failures,
+        (row, stored) -> {
+          if (stored.conflictsWithTimeSequence(row.record())) {
+            summary.addResult(row, Result.SEQUENCE_CONFLICT);
+          } else {
+            writableRows.add(row);
+          }
+        });
+    return writableRows;
   }
 
   /**
@@ -97,19 +124,21 @@ final class RowMerger {
         failures,
         (row, readVersion) -> {
           BackupRecord record = row.record();
-          KeyVersion stored = writableVersionsByKey.getOrDefault(record.wrapKey(), readVersion);
+          KeyVersion stored =
+              writableVersionsByKey.getOrDefault(record.wrapKey(), readVersion.version());
           int order = record.getVersion().compareTo(stored);
           if (order != 0
               && !stored.equals(KeyVersion.NEVER_WRITTEN)
               && isOrderUnknown(record, stored.generation())) {
             summary.addResult(row, Result.ORDER_CONFLICT);
-          } else if (order < 0) {
-            summary.addResult(row, Result.SUPERSEDED);
           } else if (record.hasRepeatedTime()) {
-            summary.addResult(row, Result.TIME_CONFLICT);
+            boolean isSuperseded =
+                record.getVersion().compareTo(readVersion.version()) < 0
+                    && !readVersion.isAfterUnclosedCutoff();
+            summary.addResult(row, isSuperseded ? Result.SUPERSEDED : Result.TIME_CONFLICT);
           } else {
             writableRows.add(row);
-            writableVersionsByKey.put(record.wrapKey(), record.getVersion());
+            writableVersionsByKey.put(record.wrapKey(), order < 0 ? stored : record.getVersion());
           }
         });
 

@@ -5,7 +5,7 @@ import static java.time.temporal.ChronoField.HOUR_OF_DAY;
 import static java.time.temporal.ChronoField.OFFSET_SECONDS;
 import static java.util.Objects.requireNonNullElse;
 
-import io.lumen.protocol.Generations;
+import io.lumen.protocol.WriterTimes;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -136,9 +136,9 @@ public final class TimeFormat implements SequenceFormat {
     if (unixMillis < 0) {
       throw new DateTimeException("a sequence cannot be before 1970");
     }
-    if (unixMillis > Generations.computeLimit(clock.millis())) {
+    if (unixMillis / 1000 > WriterTimes.computeLimit(clock.millis())) {
       throw new DateTimeException(
-          "%s is over one day in the future, and would supersede every reading until then"
+          "%s is over a minute in the future, and would supersede every reading until then; check --time-zone"
               .formatted(Instant.ofEpochMilli(unixMillis)));
     }
   }

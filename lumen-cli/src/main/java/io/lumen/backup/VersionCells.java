@@ -1,9 +1,9 @@
 package io.lumen.backup;
 
 import io.lumen.backup.BackupRecord.Ambiguity;
+import io.lumen.backup.BackupRecord.TimeSource;
 import io.lumen.client.Reading;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.SilenceFilter;
 
 /** Converts the cells of a row to a whole version: reading or tombstone, and its metadata. */
 final class VersionCells {
@@ -32,8 +32,10 @@ final class VersionCells {
       throw new IllegalArgumentException(
           "%s must be above 0 if value_encoding is reset".formatted(Column.LUMEN_GENERATION.label));
     }
+    TimeSource timeSource = TimeCells.selectSource(row);
+    long time = TimeCells.parseTime(row, timeSource);
     return new BackupRecord(
-        reading, generation, isTombstone, parseReceiveTime(row), parseAmbiguity(row));
+        reading, generation, isTombstone, time, timeSource, parseAmbiguity(row));
   }
 
   /** Release 0.2.0 exported such a row for a key whose only write had timed out. */
@@ -42,20 +44,6 @@ final class VersionCells {
     return (sequence.equals("-1") || sequence.equals("'-1"))
         && row.getTrimmedCell(Column.VALUE).matches("'?")
         && row.getTrimmedCell(Column.LUMEN_RECEIVED_AT).matches("'?0");
-  }
-
-  private static long parseReceiveTime(Row row) {
-    String cell = row.getTrimmedCell(Column.LUMEN_RECEIVED_AT);
-    if (cell.isEmpty()) {
-      return BackupRecord.NO_RECEIVE_TIME;
-    }
-    long seconds = Row.findSequence(cell);
-    if (seconds < 0 || seconds >= SilenceFilter.MAX_SECONDS) {
-      throw new IllegalArgumentException(
-          "%s must be Unix seconds, but is %s"
-              .formatted(Column.LUMEN_RECEIVED_AT.label, Row.quote(cell)));
-    }
-    return seconds;
   }
 
   private static Ambiguity parseAmbiguity(Row row) {

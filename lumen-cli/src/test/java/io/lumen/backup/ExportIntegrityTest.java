@@ -132,6 +132,15 @@ class ExportIntegrityTest {
 
   @ParameterizedTest
   @EnumSource
+  void rejectsASortedExportThatIsCutBeforeBothMarks(FileFormat format) throws IOException {
+    String content = exportText(format, false).replaceAll(".*(start|end:).*\n", "");
+
+    assertThat(content).contains("3.5");
+    assertThatThrownBy(() -> parseText(format, content)).hasMessageContaining("truncated");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void acceptsConcatenatedExportsOnlyIfAllAreComplete(FileFormat format) throws IOException {
     String content = exportText(format, false);
 

@@ -211,6 +211,14 @@ class ImportOrderTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0:5, 0:9000 unconverted", "0:9000 unconverted, 0:5"})
+  void convertedRowGoesBeforeAHigherUnconvertedOne(String first, String second) throws IOException {
+    assertThat(listCounts(importVersions(false, List.of(first, second))))
+        .containsExactly(1L, 0L, 1L);
+    assertThat(target.listVersions()).isEqualTo(Map.of("k", "0:5"));
+  }
+
+  @ParameterizedTest
   @CsvSource({"0:9000, 1:5", "1:5, 0:9000", "1:5, 2:1", "2:1, 1:5"})
   void pipeKeepsItsFirstRowAndReportsTheOther(String first, String second) throws IOException {
     ImportSummary summary = importText(PARSER, false, true, formatFile(List.of(first, second)));

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.client.LumenException;
-import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -82,7 +81,7 @@ class ImporterTest {
     var target =
         new MemoryTarget() {
           @Override
-          public synchronized List<KeyVersion> readVersions(List<BackupRecord> records) {
+          public synchronized List<StoredVersion> readVersions(List<BackupRecord> records) {
             if (readCount.getAndIncrement() % 2 == 0) {
               throw new LumenException(Outcome.TIMEOUT);
             }

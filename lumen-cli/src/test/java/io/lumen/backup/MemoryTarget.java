@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -13,16 +14,35 @@ import java.util.TreeMap;
 /** Stores the highest version of each key, with the outcomes of a cluster. */
 class MemoryTarget implements ImportTarget {
   private final Map<String, BackupRecord> recordsByKey = new HashMap<>();
+  private final List<BackupRecord> writtenRecords = new ArrayList<>();
+  private long unclosedCutoffTime = Long.MAX_VALUE;
 
   @Override
   public void checkGenerationSupport() {}
 
   @Override
-  public synchronized List<KeyVersion> readVersions(List<BackupRecord> records) {
+  public synchronized List<StoredVersion> readVersions(List<BackupRecord> records) {
     return records.stream()
         .map(record -> recordsByKey.get(decodeKey(record)))
-        .map(stored -> stored == null ? KeyVersion.NEVER_WRITTEN : stored.getVersion())
+        .map(
+            stored ->
+                stored == null
+                    ? new StoredVersion(KeyVersion.NEVER_WRITTEN, 0, false, false)
+                    : new StoredVersion(
+                        stored.getVersion(),
+                        stored.receiveTime(),
+                        stored.timeSource() != BackupRecord.TimeSource.RECEIVE_TIME,
+                        stored.receiveTime() > unclosedCutoffTime))
         .toList();
+  }
+
+  synchronized void setUnclosedCutoffTime(long unixSeconds) {
+    unclosedCutoffTime = unixSeconds;
+  }
+
+  /** Returns the records that were sent, whatever their outcome. */
+  synchronized List<BackupRecord> getWrittenRecords() {
+    return List.copyOf(writtenRecords);
   }
 
   @Override
@@ -31,6 +51,7 @@ class MemoryTarget implements ImportTarget {
   }
 
   private synchronized Outcome writeRecord(BackupRecord record) {
+    writtenRecords.add(record);
     BackupRecord stored = recordsByKey.get(decodeKey(record));
     int order = stored == null ? 1 : record.getVersion().compareTo(stored.getVersion());
     if (order > 0) {

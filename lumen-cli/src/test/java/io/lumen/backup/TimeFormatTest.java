@@ -49,7 +49,7 @@ class TimeFormatTest {
           iso                  | 2026-01-05 10:20:30+03                | 2026-01-05T07:20:30Z
           iso                  | 2026-01-05                            | 2026-01-04T23:00:00Z
           iso                  | 2026-10-25T03:00                      | 2026-10-25T02:00:00Z
-          iso                  | 2026-12-02T00:00Z                     | 2026-12-02T00:00:00Z
+          iso                  | 2026-12-01T00:01Z                     | 2026-12-01T00:01:00Z
           iso                  | 2026-10-25T02:30+01:00[Europe/Paris]  | 2026-10-25T01:30:00Z
           iso                  | 2026-03-29T02:30+01:00                | 2026-03-29T01:30:00Z
           dd/MM/yyyy HH:mm     | 28/02/2026 24:00                      | 2026-02-28T23:00:00Z
@@ -73,8 +73,8 @@ class TimeFormatTest {
           iso              | 2026-02-30T00:00 | that month has 28 days
           iso              | 1969-12-31T00:00 | before 1970
           iso              | 9999-12-31 23:59 | in the future
-          iso              | 2026-12-02 01:01 | in the future
-          dd.MM.yy         | 31.12.99         | 2099-12-30T23:00:00Z is over one day in the future
+          iso              | 2026-12-01 01:02 | in the future
+          dd.MM.yy         | 31.12.99         | 2099-12-30T23:00:00Z is over a minute in the future
           iso              | +999999999-01-01 | overflow
           iso              | 01/02/2026       | is not a time that matches --time-format
           MM/dd/yyyy       | 28/02/2026       | MonthOfYear

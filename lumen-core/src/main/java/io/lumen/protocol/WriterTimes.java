@@ -32,9 +32,14 @@ public final class WriterTimes {
     return unixSeconds;
   }
 
+  /** Returns the highest time that a client may write at {@code clockMillis}. */
+  public static long computeLimit(long clockMillis) {
+    return clockMillis / 1000 + MAX_LEAD_SECONDS;
+  }
+
   /** Throws {@link IllegalArgumentException} if {@code unixSeconds} is too far ahead. */
   public static void checkClock(long unixSeconds, long clockMillis) {
-    if (unixSeconds > clockMillis / 1000 + MAX_LEAD_SECONDS) {
+    if (unixSeconds > computeLimit(clockMillis)) {
       throw new IllegalArgumentException(
           "time must be at most %d s ahead of the clock (%d Unix seconds), but is %d"
               .formatted(MAX_LEAD_SECONDS, clockMillis / 1000, unixSeconds));

@@ -374,6 +374,28 @@ class BackupIT {
     assertThat(importUsageFile("0").exitCode()).isEqualTo(2);
   }
 
+  @Test
+  void backfillWithATimeFormatKeepsTheReadingOfACounter() throws IOException {
+    client.put("counter", 10, VALUE);
+    client.put("timestamp", 1_700_000_000_000L, VALUE);
+    String content = "key,sequence,value\ncounter,2025-01-01,v\ntimestamp,2025-01-01,v\n";
+
+    importText(content, "--time-format=iso").assertFailure("lines [2]", "block a meter");
+
+    assertThat(listVersions(client, "counter", "timestamp"))
+        .containsExactly("0:10", "0:1735689600000");
+  }
+
+  @Test
+  void exportOfListedKeysFailsIfNoneIsStored() throws IOException {
+    Path keyFile = Files.writeString(directory.resolve("keys.txt"), "'0042\n'0043\n");
+    Path file = directory.resolve("listed.csv");
+
+    runCommand(cluster, Role.READ, "export", "--keys", keyFile, file)
+        .assertFailure("No listed key has a reading");
+    assertThat(file).doesNotExist();
+  }
+
   private CommandResult importUsageFile(String keyColumns) throws IOException {
     return importText(
         """
