@@ -11,6 +11,7 @@ import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyedHash;
+import io.lumen.protocol.Positions;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
 import io.lumen.repair.Fingerprinter.Scope;
@@ -21,10 +22,12 @@ import io.lumen.storage.BackgroundBudget;
 import io.lumen.storage.BackgroundBudget.Priority;
 import io.lumen.storage.RecordStore;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +107,7 @@ final class Pull {
     }
   }
 
-  record Step(boolean hasSucceeded, boolean isFetch, long scannedRecordCount) {}
+  record Step(boolean hasSucceeded, long scannedRecordCount) {}
 
   /** Leaves wait for this many others, so that few differences do not cost a round trip each. */
   private static final int MIN_FETCH_INTERVALS = 64;
@@ -219,12 +222,33 @@ final class Pull {
 
   /** Returns the fraction of the replica set's positions, and so of its keys, that is complete. */
   double getCompletedFraction() {
-    long pendingCount =
-        Interval.countPositions(descent.comparisons.stream().map(it -> it.interval))
-            + Interval.countPositions(fetcher.queuedIntervals.stream())
-            + Interval.countPositions(
-                activeExchanges.stream().flatMap(it -> it.getIntervals().stream()));
+    long pendingCount = Interval.countPositions(getPendingIntervals());
     return 1 - (double) pendingCount / Interval.countPositions(getSetIntervals());
+  }
+
+  private Stream<Interval> getPendingIntervals() {
+    return Stream.of(
+            descent.comparisons.stream().map(it -> it.interval),
+            fetcher.queuedIntervals.stream(),
+            activeExchanges.stream().flatMap(it -> it.getIntervals().stream()))
+        .flatMap(intervals -> intervals);
+  }
+
+  /** Returns the partitions that are not complete, in ascending order. */
+  List<PartitionRange> listPendingRanges() {
+    var partitions = new BitSet();
+    getPendingIntervals()
+        .forEach(
+            it ->
+                partitions.set(
+                    Positions.getPartition(it.from()), Positions.getPartition(it.to() - 1) + 1));
+    List<PartitionRange> ranges = new ArrayList<>();
+    for (int first = partitions.nextSetBit(0);
+        first >= 0;
+        first = partitions.nextSetBit(ranges.getLast().last() + 1)) {
+      ranges.add(new PartitionRange(first, partitions.nextClearBit(first) - 1));
+    }
+    return ranges;
   }
 
   boolean isOutOfCapacity() {
@@ -334,8 +358,7 @@ final class Pull {
               reply,
               exchange,
               hasSucceeded -> {
-                var step =
-                    new Step(hasSucceeded, exchange instanceof Fetcher.FetchExchange, scannedCount);
+                var step = new Step(hasSucceeded, scannedCount);
                 if (hasSucceeded && !isComplete()) {
                   long queueNanos =
                       exchange.getSourceNanos() + context.scheduler.getNanos() - replyNanos;
@@ -385,11 +408,13 @@ final class Pull {
         });
   }
 
-  /** After a ring change, fetched records may have been dropped. */
+  /** Once a partition's homes have changed, its fetched records may have been dropped. */
   private boolean canAdvanceWatermarks() {
     return !receiver.hasOmittedRecords()
         && owner.getPurpose() != Purpose.ERASURE
-        && context.currentRing.getEpoch() == epoch;
+        && replicaSet.ranges().stream()
+            .flatMapToInt(range -> IntStream.rangeClosed(range.first(), range.last()))
+            .noneMatch(it -> context.currentRing.getReplicaSet(it).hasChangedSince(epoch));
   }
 
   private void advanceWatermarks() {
