@@ -43,7 +43,7 @@ public final class ClusterHealth {
   /**
    * The partitions by their homes. The first three add up to all partitions.
    *
-   * @param healthyCount three homes vote and have no problem
+   * @param healthyCount three homes vote, have no problem, and each reach another
    * @param degradedCount a quorum votes, and its homes reach each other
    * @param unavailableCount no such quorum exists, or it cannot serve the keys that a full home
    *     lacks
@@ -135,10 +135,15 @@ public final class ClusterHealth {
 
   /** Returns whether the node's votes count now. A joining home votes before its copy ends. */
   boolean canVote(NodeInfo node) {
+    return mayVote(node) && isResponsive(node);
+  }
+
+  /** Returns whether the node votes, or will as soon as a stall has ended. */
+  boolean mayVote(NodeInfo node) {
     Member member = findMember(node);
     return member != null
         && (member.isJoining() ? node.report().isVerified() : node.voting())
-        && isResponsive(node)
+        && node.state() != NodeState.DOWN
         && node.problems().stream().noneMatch(Problem::preventsVoting);
   }
 
@@ -171,11 +176,18 @@ public final class ClusterHealth {
       availableHomeDiskIds =
           listReplicaSets().stream()
               .filter(this::isAvailable)
-              .flatMap(set -> set.homes().stream())
-              .map(Member::diskId)
+              .flatMap(set -> listHomes(set, findHomeMask(set, it -> !isCutOff(set, it))).stream())
+              .map(NodeInfo::diskId)
               .collect(Collectors.toSet());
     }
     return availableHomeDiskIds.contains(diskId);
+  }
+
+  /** Returns whether {@code home} reaches no other old home, and so gets none of their copies. */
+  private boolean isCutOff(ReplicaSet set, NodeInfo home) {
+    int linkedMask =
+        findHomeMask(set, other -> other.diskId() != home.diskId() && !isLinkBroken(home, other));
+    return (ReplicaSet.OLD_HOME_MASK & linkedMask) == 0;
   }
 
   List<ReplicaSet> listReplicaSets() {
@@ -269,9 +281,12 @@ public final class ClusterHealth {
   }
 
   boolean acceptsNewKeys(NodeInfo node) {
-    return canVote(node)
-        && node.problems().stream()
-            .noneMatch(it -> it.getEffect() == Problem.Effect.REFUSES_NEW_KEYS);
+    return canVote(node) && !refusesNewKeys(node);
+  }
+
+  static boolean refusesNewKeys(NodeInfo node) {
+    return node.problems().stream()
+        .anyMatch(it -> it.getEffect() == Problem.Effect.REFUSES_NEW_KEYS);
   }
 
   /** Returns the bit mask of the homes that match. */
@@ -301,7 +316,9 @@ public final class ClusterHealth {
     for (ReplicaSet set : listReplicaSets()) {
       if (!hasUnavailableKeys(set)) {
         int count = countPartitions(set);
-        int unhealthyMask = ReplicaSet.OLD_HOME_MASK & ~findHomeMask(set, this::isHealthy);
+        int unhealthyMask =
+            ReplicaSet.OLD_HOME_MASK
+                & ~findHomeMask(set, it -> isHealthy(it) && !isCutOff(set, it));
         availableCount += count;
         healthyCount += unhealthyMask == 0 ? count : 0;
         fullCount += isFull(set) ? count : 0;

@@ -133,16 +133,22 @@ public final class StopCheck implements JsonWriter {
   }
 
   private boolean losesVoter(ReplicaSet set) {
-    return health.findHomeMask(set, home -> isStopped(home) && health.canVote(home)) != 0;
+    return health.findHomeMask(set, home -> isStopped(home) && isVoter(home)) != 0;
+  }
+
+  /** Each unknown counts against the stop: a stalled node votes if it stops, and not otherwise. */
+  private boolean isVoter(NodeInfo home) {
+    return isStopped(home) ? health.mayVote(home) : health.canVote(home);
   }
 
   private boolean acceptsNewKeys(ReplicaSet set) {
-    return set.isQuorum(health.findHomeMask(set, health::acceptsNewKeys));
+    return set.isQuorum(
+        health.findHomeMask(set, it -> isVoter(it) && !ClusterHealth.refusesNewKeys(it)));
   }
 
   private List<NodeInfo> listOldVoters(ReplicaSet set) {
     return health.listHomes(
-        set, ReplicaSet.OLD_HOME_MASK & health.findHomeMask(set, health::canVote));
+        set, ReplicaSet.OLD_HOME_MASK & health.findHomeMask(set, this::isVoter));
   }
 
   /** Returns why {@code home} cannot replace a stopped home of {@code set}, or null if it can. */

@@ -124,6 +124,15 @@ class FullHomeStopCheckTest extends RawRecordFixture {
   }
 
   @Test
+  void stallOfTheStoppingNodeDoesNotHideAFullHome() {
+    List.of(0, 1).forEach(index -> restartNode(getNode(index), 64 << 20));
+
+    getNode(1).getProcess().pause();
+
+    assertThat(checkStop(getNode(1))).contains("node-2").doesNotContain(SAFE);
+  }
+
+  @Test
   void recordThatOnlyOneHomeHoldsBlocksNoStop() {
     storeRecords(getNode(0), createSizedRecords(KEY_COUNT, 5, 1, VALUE_BYTES));
 

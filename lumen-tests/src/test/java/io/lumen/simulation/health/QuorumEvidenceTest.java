@@ -101,6 +101,37 @@ class QuorumEvidenceTest {
     }
   }
 
+  @ParameterizedTest(name = "isTcpOnly={0}")
+  @ValueSource(booleans = {true, false})
+  void partitionsOfAHomeThatReachesOnlyItsRackAreDegraded(boolean isTcpOnly) {
+    var monitored = new MonitoredCluster(6, 0);
+    SimulatedNode home = monitored.nodes.getLast();
+    List<SimulatedNode> others = monitored.nodes.subList(0, 5);
+    if (isTcpOnly) {
+      monitored.cluster.getNetwork().restrictPartitionsToTcp();
+    }
+    monitored
+        .cluster
+        .getNetwork()
+        .partition(
+            List.of(home.getAddress()),
+            others.stream()
+                .filter(it -> !it.getRack().equals(home.getRack()))
+                .map(SimulatedNode::getAddress)
+                .toList());
+    monitored.runSeconds(45);
+
+    for (SimulatedNode source : others) {
+      JsonNode status = monitored.fetchStatus(source);
+      assertThat(status.at("/partitions/degraded"))
+          .as("%s", source)
+          .isEqualTo(MonitoredCluster.findNode(status, home).get("partition_count"));
+      assertThat(readMetric(source, "lumen_partitions"))
+          .as("%s", source)
+          .containsEntry("degraded", status.at("/partitions/degraded").asDouble());
+    }
+  }
+
   @Test
   void nodeThatMissedARingChangeDoesNotJudgeAStop() {
     var monitored = new MonitoredCluster(6, 0);
