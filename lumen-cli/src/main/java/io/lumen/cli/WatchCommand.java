@@ -11,7 +11,6 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
 import io.lumen.ring.PartitionRange;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -69,19 +68,21 @@ final class WatchCommand implements Callable<Integer> {
           command.commandLine(),
           "--silent-for takes no --cursor-file; it begins with every silent key");
     }
+    var output = new StandardOutput(command.commandLine().getOut());
     try (LumenClient client = connection.connectClient()) {
       if (silence == null) {
-        followChanges(client);
+        followChanges(client, output);
       } else {
         client
             .watchSilent(silence, pattern)
-            .forEach(event -> printLines(encodeEvent(event) + "\n"));
+            .forEach(event -> output.printLines(encodeEvent(event) + "\n"));
       }
     }
     return ExitCode.OK;
   }
 
-  private void followChanges(LumenClient client) throws IOException, InterruptedException {
+  private void followChanges(LumenClient client, StandardOutput output)
+      throws IOException, InterruptedException {
     Optional<FeedProgress> stored =
         cursorFile == null ? Optional.empty() : FeedProgress.readFile(cursorFile);
     if (stored.isPresent() && stored.get().target() != null) {
@@ -92,10 +93,28 @@ final class WatchCommand implements Callable<Integer> {
             new FeedFollower.Settings(pattern, ROUND_INTERVAL, cursorFile),
             stored.orElse(FeedProgress.createFirst(null)),
             new Warnings(command.commandLine().getErr()::println))
-        .followFeed(this::printChanges, () -> false);
+        .followFeed(new ChangePrinter(output), () -> false);
   }
 
-  private void printChanges(RecordList records) {
+  private record ChangePrinter(StandardOutput output) implements FeedFollower.PageConsumer {
+    @Override
+    public void processRecords(RecordList records) {
+      output.printLines(encodeChanges(records));
+    }
+
+    @Override
+    public void processRecovery(List<PartitionRange> partitions) {
+      partitions.forEach(it -> output.printLines(encodeRangeEvent("recovered", it) + "\n"));
+    }
+
+    @Override
+    public FeedFollower.OutputMark markOutput() {
+      long length = output.getPrintedLength();
+      return () -> output.confirmDelivery(length);
+    }
+  }
+
+  private static String encodeChanges(RecordList records) {
     var lines = new StringBuilder();
     for (int index = 0; index < records.size(); index++) {
       ObjectNode line =
@@ -111,16 +130,14 @@ final class WatchCommand implements Callable<Integer> {
                   : Output.putBytes(line, "value", records.getValue(index)))
           .append('\n');
     }
-    printLines(lines.toString());
+    return lines.toString();
   }
 
-  /** The cursor must not pass lines that were lost. */
-  private void printLines(String lines) {
-    PrintWriter output = command.commandLine().getOut();
-    output.print(lines);
-    if (output.checkError() || System.out.checkError()) {
-      throw new CommandException("the output was closed");
-    }
+  private static ObjectNode encodeRangeEvent(String name, PartitionRange partitions) {
+    return Output.createObject()
+        .put("event", name)
+        .put("first_partition", partitions.first())
+        .put("last_partition", partitions.last());
   }
 
   private static ObjectNode encodeEvent(SilenceEvent event) {
@@ -133,9 +150,7 @@ final class WatchCommand implements Callable<Integer> {
       case SilenceEvent.Removed(byte[] key) ->
           Output.putBytes(line.put("event", "removed"), "key", key);
       case SilenceEvent.Unknown(PartitionRange partitions) ->
-          line.put("event", "unknown")
-              .put("first_partition", partitions.first())
-              .put("last_partition", partitions.last());
+          encodeRangeEvent("unknown", partitions);
     };
   }
 

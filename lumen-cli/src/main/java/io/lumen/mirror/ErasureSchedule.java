@@ -36,7 +36,7 @@ final class ErasureSchedule {
       coveredRecordCount = recordCount;
       nextRequestTime = elapsedTime.plus(interval);
     } catch (LumenException e) {
-      warnings.warn("Retrying the erasure request to the target: " + e.getOutcome());
+      warnings.printRetry("Retrying the erasure request to the target: " + e.getOutcome());
       nextRequestTime =
           elapsedTime.plus(interval.compareTo(MAX_RETRY_DELAY) < 0 ? interval : MAX_RETRY_DELAY);
     }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Follows the whole change feed, with a thread for each range of partitions, until the consumer or
  * the cluster refuses. It retries while partitions are unavailable.
  *
- * <p>Invariant: a cursor is stored only after the consumer has processed every page before it.
+ * <p>Invariant: a cursor is stored only after the consumer has processed every page before it, and
+ * has reached the {@link OutputMark} that followed them.
  */
 public final class FeedFollower {
   private static final int PAGE_COUNT = ChangeRequest.MAX_COUNT;
@@ -41,7 +42,23 @@ public final class FeedFollower {
   public interface PageConsumer {
     /** Returns when the records are processed. An exception ends the follower. */
     void processRecords(RecordList records) throws InterruptedException;
+
+    /** Precedes the records of {@code partitions}, which may then have lower versions. */
+    default void processRecovery(List<PartitionRange> partitions) {}
+
+    /** Returns a mark that is reached once no failure can lose what has been processed so far. */
+    default OutputMark markOutput() {
+      return () -> true;
+    }
   }
+
+  /** A position in a consumer's output. */
+  @FunctionalInterface
+  public interface OutputMark {
+    boolean isReached() throws IOException;
+  }
+
+  private record Checkpoint(FeedProgress progress, OutputMark mark) {}
 
   /** {@code interval} is the shortest time between the starts of two rounds. */
   public record Settings(String pattern, Duration interval, @Nullable Path cursorFile) {}
@@ -51,6 +68,10 @@ public final class FeedFollower {
   private final FeedProgress.@Nullable Target target;
   private final AtomicReferenceArray<FeedProgress.Part> parts;
   private final Warnings warnings;
+  private @Nullable FeedProgress savedProgress;
+
+  /** The progress that is stored next, once its mark is reached. */
+  private @Nullable Checkpoint checkpoint;
 
   /** {@code sources} are clients of one cluster, among which the ranges are divided. */
   public FeedFollower(
@@ -72,7 +93,7 @@ public final class FeedFollower {
   @SuppressWarnings("FutureReturnValueIgnored") // The completion service has the futures.
   public void followFeed(PageConsumer consumer, BooleanSupplier isEnded)
       throws IOException, InterruptedException {
-    FeedProgress saved = saveProgress(null);
+    saveProgress(getProgress());
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       var endedParts = new ExecutorCompletionService<Void>(threads);
       try {
@@ -80,7 +101,7 @@ public final class FeedFollower {
             .forEach(index -> endedParts.submit(() -> followPart(index, consumer)));
         while (!isEnded.getAsBoolean()) {
           Future<Void> failed = endedParts.poll(SAVE_INTERVAL.toNanos(), NANOSECONDS);
-          saved = saveProgress(saved);
+          saveCheckpoint(consumer);
           if (failed != null) {
             throw new CompletionException(failed.exceptionNow());
           }
@@ -91,12 +112,21 @@ public final class FeedFollower {
     }
   }
 
-  private FeedProgress saveProgress(@Nullable FeedProgress saved) throws IOException {
-    FeedProgress progress = getProgress();
-    if (settings.cursorFile() != null && !progress.equals(saved)) {
-      progress.writeFile(settings.cursorFile());
+  private void saveCheckpoint(PageConsumer consumer) throws IOException {
+    if (checkpoint == null) {
+      checkpoint = new Checkpoint(getProgress(), consumer.markOutput());
     }
-    return progress;
+    if (settings.cursorFile() != null && checkpoint.mark().isReached()) {
+      saveProgress(checkpoint.progress());
+      checkpoint = null;
+    }
+  }
+
+  private void saveProgress(FeedProgress progress) throws IOException {
+    if (settings.cursorFile() != null && !progress.equals(savedProgress)) {
+      progress.writeFile(settings.cursorFile());
+      savedProgress = progress;
+    }
   }
 
   private Void followPart(int index, PageConsumer consumer) throws InterruptedException {
@@ -108,11 +138,13 @@ public final class FeedFollower {
         followRound(index, partitions, consumer);
         Thread.sleep(settings.interval().minusNanos(System.nanoTime() - startNanos));
       } catch (RecoveredException e) {
-        warnings.warn(
-            "A recovery may have lowered versions in the source; listing its partitions again");
+        warnings.printEvent(
+            "A recovery may have lowered versions in the source; listing its partitions again: "
+                + e.getPartitions());
+        consumer.processRecovery(e.getPartitions());
         parts.set(index, new FeedProgress.Part(e.getCursor(), 0, parts.get(index).coveredMillis()));
       } catch (LumenException e) {
-        warnings.warn("Retrying a page of the feed: " + e.getOutcome());
+        warnings.printRetry("Retrying a page of the feed: " + e.getOutcome());
         Thread.sleep(RETRY_DELAY);
       }
     }

@@ -64,7 +64,7 @@ public final class MirrorWriter implements FeedFollower.PageConsumer {
         remaining = writeRecords(remaining);
       } catch (LumenException | IllegalArgumentException e) {
         // The latter is a time or a generation that is ahead of this clock.
-        warnings.warn("Retrying writes to the target: " + e.getMessage());
+        warnings.printRetry("Retrying writes to the target: " + e.getMessage());
       }
       if (remaining.size() == 0) {
         return;
@@ -84,12 +84,12 @@ public final class MirrorWriter implements FeedFollower.PageConsumer {
         case SAVED, SUPERSEDED, STALE_GENERATION -> {}
         case CONFLICT -> {
           conflictCount.increment();
-          warnings.warn(
+          warnings.printEvent(
               "CONFLICT: the target keeps another value: " + describeRecord(records, index));
         }
         case UNAVAILABLE, OVERLOADED, TIMEOUT -> {
           if (failed.size() == 0) {
-            warnings.warn("Retrying writes to the target: " + outcomes.get(index));
+            warnings.printRetry("Retrying writes to the target: " + outcomes.get(index));
           }
           failed.addRecord(records.getBuffer(), records.getOffset(index));
         }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.Consumer;
 
-/** Prints at most one warning a second, however many threads meet the cause. */
+/** Prints every event that occurs once, and at most one retry a second. */
 public final class Warnings {
   private static final long MIN_GAP_NANOS = SECONDS.toNanos(1);
 
@@ -15,7 +15,12 @@ public final class Warnings {
     this.printer = printer;
   }
 
-  synchronized void warn(String message) {
+  synchronized void printEvent(String message) {
+    printer.accept(message);
+  }
+
+  /** Only for a failure that recurs while its cause lasts, so that a later message names it. */
+  synchronized void printRetry(String message) {
     if (System.nanoTime() - nextNanos >= 0) {
       nextNanos = System.nanoTime() + MIN_GAP_NANOS;
       printer.accept(message);

@@ -11,6 +11,7 @@ import io.lumen.cluster.ClusterOptions;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.cluster.LocalNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -90,6 +92,30 @@ class DashboardIT {
         viewer.waitForOutput("{\"event\":\"removed\",\"key\":\"f018-\\n2\"}");
       }
       assertThat(stream.readOutput()).contains("event: removed\ndata: {");
+    }
+  }
+
+  /** The reader of the pipe reads nothing for several rounds. */
+  @Test
+  void cursorDoesNotPassTheLinesInAPipe() throws Exception {
+    client.put("f019-1", 7, VALUE);
+    Path cursorFile = directory.resolve("f019.cursor");
+    String line =
+        "lumen watch --seed %s --match 'f019-*' --cursor-file %s"
+            .formatted(cluster.getNode("node-0").getAddress(), cursorFile);
+    Process watch = GuideCommand.createBuilder(line).start();
+    try {
+      InputStream output = watch.getInputStream();
+      await().atMost(Duration.ofSeconds(90)).until(() -> output.available() > 0);
+      Callable<Boolean> isRoundStored =
+          () -> FeedProgress.readFile(cursorFile).orElseThrow().findCoveredMillis() > 0;
+      await().during(Duration.ofSeconds(4)).until(() -> !isRoundStored.call());
+
+      assertThat(new String(output.readNBytes(output.available()), UTF_8)).contains("f019-1");
+
+      await().atMost(Duration.ofSeconds(60)).until(isRoundStored);
+    } finally {
+      watch.destroyForcibly().waitFor();
     }
   }
 

@@ -33,6 +33,15 @@ final class GuideCommand implements AutoCloseable {
       line = line.replace(replacement.getKey(), replacement.getValue());
     }
     outputFile = Files.createTempFile(directory, "output", null);
+    process =
+        createBuilder(line)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+  }
+
+  static ProcessBuilder createBuilder(String line) {
     String launcher =
         "\"$JAVA\" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED -Xmx512m io.lumen.cli.LumenCommand";
     var builder =
@@ -44,12 +53,7 @@ final class GuideCommand implements AutoCloseable {
                     .replaceFirst("^curl", "curl --silent"));
     builder.environment().put("JAVA", ProcessHandle.current().info().command().orElseThrow());
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    process =
-        builder
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(outputFile.toFile())
-            .start();
+    return builder;
   }
 
   String readOutput() throws IOException {

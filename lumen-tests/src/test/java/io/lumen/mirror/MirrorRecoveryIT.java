@@ -8,6 +8,7 @@ import io.lumen.client.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A mirror whose target loses acknowledged records, while the source has no change to send. */
@@ -63,5 +64,28 @@ class MirrorRecoveryIT extends TwoSites {
       waitForRound();
     }
     assertThat(listContent(south)).isEqualTo(listContent(north));
+  }
+
+  @Test
+  void watchMarksARecoveryInItsOutput() throws IOException {
+    writeChanges(north);
+    var replacements =
+        Map.of(
+            " watch --match 'f017-*'",
+            " watch --seed " + formatSeeds(north) + " --match 'meter-1?'");
+    try (var watch =
+        new GuideCommand(directory, "clients/dashboards.md", "lumen watch --match", replacements)) {
+      watch.waitForOutput("{\"key\"");
+      north.killNodes("node-0", "node-1");
+      north.eraseNode("node-0");
+      north.eraseNode("node-1");
+      north.startNodes();
+
+      CommandResult.runLumen("recover", "--accept-data-loss", "--seed", formatSeeds(north))
+          .assertSuccess();
+
+      watch.waitForOutput("A recovery may have lowered versions");
+      watch.waitForOutput("{\"event\":\"recovered\",\"first_partition\":0,");
+    }
   }
 }
