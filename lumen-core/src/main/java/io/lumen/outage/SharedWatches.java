@@ -1,18 +1,32 @@
 package io.lumen.outage;
 
 import io.lumen.client.LumenException;
+import io.lumen.client.RecordList;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.routing.Router;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** The watches of a node's viewers. Those with the same filter share one {@link SilentSet}. */
+/**
+ * The watches of a node's viewers. Those with the same filter share one {@link SilentSet}.
+ *
+ * <p>Invariant: after each refresh, a watch's viewers together retain no more than one outdated set
+ * of the largest size, which is what viewers that keep up need. The slowest are ended beyond that.
+ */
 public final class SharedWatches {
   private static final int MAX_FILTER_COUNT = 4;
   private static final int MAX_VIEWER_COUNT = 256;
@@ -51,7 +65,9 @@ public final class SharedWatches {
     final SilentSet set;
     final CompletableFuture<Void> firstRefresh = new CompletableFuture<>();
     CompletableFuture<Void> nextRefresh = firstRefresh;
-    int openViewerCount;
+
+    /** The viewers that have a position, from the most recent end of a round to the oldest. */
+    final Deque<Viewer> viewers = new ArrayDeque<>();
 
     Watch(ByteBuffer key, SilentSet set) {
       this.key = key;
@@ -61,7 +77,7 @@ public final class SharedWatches {
     /** After a failure, {@link #nextRefresh} stays failed, and ends every viewer. */
     @SuppressWarnings("FutureReturnValueIgnored") // nextRefresh carries the result.
     void refreshSet() {
-      if (openViewerCount == 0) {
+      if (viewers.isEmpty()) {
         watchesByFilter.remove(key);
         return;
       }
@@ -76,43 +92,75 @@ public final class SharedWatches {
                   refresh.completeExceptionally(failure);
                   return;
                 }
+                endSlowViewers();
                 nextRefresh = new CompletableFuture<>();
                 scheduler.schedule(Math.max(0, nextNanos - scheduler.getNanos()), this::refreshSet);
                 refresh.complete(null);
               });
+    }
+
+    private void endSlowViewers() {
+      long freeBytes =
+          maxSetBytes + (long) Partitions.COUNT * SilenceEvents.SNAPSHOT_OVERHEAD_BYTES;
+      Set<RecordList> countedSnapshots = Collections.newSetFromMap(new IdentityHashMap<>());
+      for (Viewer viewer : List.copyOf(viewers)) {
+        if (freeBytes >= 0) {
+          freeBytes -= Objects.requireNonNull(viewer.events).countRetainedBytes(countedSnapshots);
+        }
+        if (freeBytes < 0) {
+          viewer.dropPosition();
+        }
+      }
     }
   }
 
   /** One viewer. Its first round has an event for each key that is silent. */
   public final class Viewer {
     private final Watch watch;
-    private final SilenceEvents events;
+
+    /** Null once the viewer was too slow, or is closed. */
+    private @Nullable SilenceEvents events;
+
     private CompletableFuture<Void> awaitedRefresh;
 
     private Viewer(Watch watch) {
       this.watch = watch;
       events = new SilenceEvents(watch.set, List.of());
       awaitedRefresh = watch.firstRefresh;
-      watch.openViewerCount++;
+      watch.viewers.addLast(this);
       viewerCount++;
     }
 
     /** As {@link SilenceEvents#runStep}. A round first waits for a refresh. */
     public CompletableFuture<Boolean> runStep(SilenceEvents.Listener listener) {
       return awaitedRefresh
-          .thenCompose(unused -> events.runStep(router, listener))
+          .thenCompose(unused -> getPosition().runStep(router, listener))
           .thenApply(
               isRoundEnded -> {
-                if (isRoundEnded) {
+                if (isRoundEnded && watch.viewers.remove(this)) {
+                  watch.viewers.addFirst(this);
                   awaitedRefresh = watch.nextRefresh;
                 }
                 return isRoundEnded;
               });
     }
 
+    private SilenceEvents getPosition() {
+      if (events == null) {
+        throw new LumenException(
+            Outcome.OVERLOADED, "the stream was read too slowly; reconnect, or use a pattern");
+      }
+      return events;
+    }
+
+    private void dropPosition() {
+      events = null;
+      watch.viewers.remove(this);
+    }
+
     /** Call it once. */
     public void close() {
-      watch.openViewerCount--;
+      dropPosition();
       viewerCount--;
     }
   }

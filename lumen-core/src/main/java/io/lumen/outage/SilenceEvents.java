@@ -33,6 +33,12 @@ public final class SilenceEvents {
   /** Bounds a step's time and events, also within one partition. */
   private static final int STEP_KEY_COUNT = 2000;
 
+  /** The objects and array headers of one {@link RecordList}. */
+  static final int SNAPSHOT_OVERHEAD_BYTES = 160;
+
+  /** A key's array, buffer and hash entry, with a key of typical length. */
+  private static final int UNLISTED_KEY_BYTES = 160;
+
   /** Receives events, on the router's thread. The lists are valid only during a call. */
   public interface Listener {
     void onSilent(RecordList versions, int index);
@@ -122,6 +128,34 @@ public final class SilenceEvents {
               slices.forEach(slice -> reportSlice(slice, read, listener));
               return tryEndRound(listener);
             });
+  }
+
+  /**
+   * Returns the memory that this position retains besides the set and the snapshots in {@code
+   * countedSnapshots}, an identity set to which it adds its outdated ones.
+   */
+  long countRetainedBytes(Set<RecordList> countedSnapshots) {
+    long byteCount = 0;
+    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+      byteCount += countOutdatedBytes(partition, reportedVersions[partition], countedSnapshots);
+    }
+    for (Map.Entry<Integer, Merge> merge : mergesByPartition.entrySet()) {
+      byteCount += countOutdatedBytes(merge.getKey(), merge.getValue().target(), countedSnapshots);
+    }
+    for (Set<ByteBuffer> keys : unlistedKeysByPartition.values()) {
+      byteCount += (long) keys.size() * UNLISTED_KEY_BYTES;
+    }
+    return byteCount;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A snapshot is replaced when it changes.
+  private long countOutdatedBytes(
+      int partition, RecordList versions, Set<RecordList> countedSnapshots) {
+    return versions != set.getSnapshot(partition).versions()
+            && versions.size() > 0
+            && countedSnapshots.add(versions)
+        ? versions.getByteCount() + SNAPSHOT_OVERHEAD_BYTES
+        : 0;
   }
 
   /** Adds the keys that only a read can decide to {@code keys}. */

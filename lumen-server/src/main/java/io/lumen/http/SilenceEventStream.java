@@ -19,7 +19,9 @@ final class SilenceEventStream implements StreamedBody, SilenceEvents.Listener {
 
   private final HttpRequest request;
   private final SharedWatches.Viewer viewer;
-  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+  /** Replaced after each chunk, so that a stream does not keep its largest one. */
+  private ByteArrayOutputStream output = new ByteArrayOutputStream();
 
   SilenceEventStream(HttpRequest request, SharedWatches.Viewer viewer) {
     this.request = request;
@@ -47,7 +49,7 @@ final class SilenceEventStream implements StreamedBody, SilenceEvents.Listener {
                 output.writeBytes(":\n\n".getBytes(UTF_8));
               }
               var chunk = new Chunk(Unpooled.wrappedBuffer(output.toByteArray()), failure != null);
-              output.reset();
+              output = new ByteArrayOutputStream();
               return chunk;
             });
   }

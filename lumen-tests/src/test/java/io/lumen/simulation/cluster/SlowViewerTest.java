@@ -1,0 +1,87 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lumen.client.RecordList;
+import io.lumen.outage.SharedWatches;
+import io.lumen.outage.SilenceEvents;
+import io.lumen.protocol.SilenceFilter;
+import io.lumen.ring.PartitionRange;
+import io.lumen.storage.StorageConfig;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each stalled viewer retains another copy of the silent set, of about 0.9 MB. */
+class SlowViewerTest extends RawRecordFixture implements SilenceEvents.Listener {
+  private static final SilenceFilter FILTER = new SilenceFilter(3600, null);
+  private static final int KEY_COUNT = 3000;
+  private static final int BATCH_SIZE = 250;
+  private static final long MAX_WATCH_BYTES = 4 << 20;
+
+  private int silentCount;
+
+  @Test
+  void viewersThatRetainOldSnapshotsAreEndedOldestFirst() {
+    startCluster(3);
+    restartNodesWith(
+        new StorageConfig(64 << 20, 256 << 10, false, 4 << 20, 1 << 20, 4 << 20, false));
+    var watches = new SharedWatches(client.router(), MAX_WATCH_BYTES);
+    SharedWatches.Viewer current = openViewer(watches);
+    List<SharedWatches.Viewer> stalledViewers = new ArrayList<>();
+
+    for (int sequence = 1; sequence <= 6; sequence++) {
+      saveOldReadings(sequence);
+      runRound(current);
+      runRound(current);
+      stalledViewers.add(openViewer(watches));
+      runRound(stalledViewers.getLast());
+    }
+
+    assertThatThrownBy(() -> runRound(stalledViewers.getFirst())).hasMessageContaining("slowly");
+    runRound(stalledViewers.get(4));
+    assertThat(silentCount).isEqualTo((1 + stalledViewers.size()) * KEY_COUNT);
+  }
+
+  private SharedWatches.Viewer openViewer(SharedWatches watches) {
+    return callRouter(() -> CompletableFuture.completedFuture(watches.openViewer(FILTER)));
+  }
+
+  private void runRound(SharedWatches.Viewer viewer) {
+    boolean isEnded = false;
+    while (!isEnded) {
+      isEnded = callRouter(() -> viewer.runStep(this));
+    }
+  }
+
+  private void saveOldReadings(long sequence) {
+    Instant time = Instant.ofEpochMilli(cluster.getSimulation().getUnixMillis()).minusSeconds(7200);
+    for (int startIndex = 0; startIndex < KEY_COUNT; startIndex += BATCH_SIZE) {
+      var records = new RecordList();
+      IntStream.range(startIndex, startIndex + BATCH_SIZE)
+          .mapToObj(
+              index -> "%s{%d}%0230d".formatted(Meters.UNTRACKED_KEY_PREFIX, index % 50, index))
+          .forEach(key -> records.add(key.getBytes(UTF_8), 0, sequence, time, new byte[1]));
+      saveRecords(records);
+    }
+  }
+
+  @Override
+  public void onSilent(RecordList versions, int index) {
+    silentCount++;
+  }
+
+  @Override
+  public void onReturned(RecordList versions, int index) {}
+
+  @Override
+  public void onRemoved(RecordList versions, int index) {}
+
+  @Override
+  public void onUnknown(PartitionRange partitions) {}
+}
