@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A quarter of the limit is kept for the small first request of a connection, which so does not
  * queue behind batches. A request that is larger than the rest runs alone.
+ *
+ * <p>The requests behind a {@link #REPEATED_READS repeated read} keep their memory until it ends.
+ * So it precedes all waiters, and one at a time may exceed the limit.
  */
 public final class Quota {
   /** The set index of a request whose keys may belong to several replica sets. */
@@ -22,6 +25,9 @@ public final class Quota {
 
   /** The set index of a request for no keys, such as one for the node's status. */
   public static final int NO_SET = -2;
+
+  /** The set index of a read that was admitted, and needs more memory; see {@link ReadLimit}. */
+  public static final int REPEATED_READS = -3;
 
   /** Covers one record of the largest size, in every encoding. */
   public static final int SMALL_REQUEST_BYTES = 128 << 10;
@@ -31,6 +37,7 @@ public final class Quota {
   private final Runnable resumeScheduler;
   private final Int2ObjectHashMap<Group> groupsBySetIndex = new Int2ObjectHashMap<>();
   private final Group mixedGroup = getGroup(MIXED_SETS);
+  private final Group repeatedGroup = getGroup(REPEATED_READS);
 
   /** The groups with waiters, which take turns. */
   private final SequencedSet<Group> waitingGroups = new LinkedHashSet<>();
@@ -75,7 +82,7 @@ public final class Quota {
   void resumeWaiters() {
     while (true) {
       Share next = findNextWaiter();
-      isRoomAwaited = next != null && !hasRoom(next.requestedBytes);
+      isRoomAwaited = next != null && !hasRoom(next.requestedBytes, next.group);
       if (next == null || isRoomAwaited) {
         return;
       }
@@ -85,8 +92,11 @@ public final class Quota {
   }
 
   private @Nullable Share findNextWaiter() {
+    if (repeatedGroup.allowsFirstWaiter()) {
+      return repeatedGroup.waiters.getFirst();
+    }
     for (Group group : waitingGroups) {
-      if (group.allowsShared(group.waiters.getFirst().requestedBytes)) {
+      if (group.allowsFirstWaiter()) {
         return group.waiters.getFirst();
       }
     }
@@ -101,9 +111,10 @@ public final class Quota {
     return (poolLimitBytes - otherGroupsBytes) * 2 / 3;
   }
 
-  private boolean hasRoom(long byteCount) {
+  private boolean hasRoom(long byteCount, Group group) {
+    long awaitedBytes = group == repeatedGroup ? group.heldSharedBytes : sharedBytes;
     return sharedBytes + retainedBytes + byteCount <= sharedLimitBytes
-        || (sharedBytes == 0 && retainedBytes <= smallLimitBytes);
+        || (awaitedBytes == 0 && retainedBytes <= smallLimitBytes);
   }
 
   private void scheduleResume() {
@@ -127,6 +138,10 @@ public final class Quota {
 
     boolean allowsShared(long byteCount) {
       return heldSharedBytes == 0 || heldSharedBytes + byteCount <= getSharedLimitBytes();
+    }
+
+    boolean allowsFirstWaiter() {
+      return !waiters.isEmpty() && allowsShared(waiters.getFirst().requestedBytes);
     }
 
     boolean allowsSmall(long byteCount) {
@@ -172,7 +187,7 @@ public final class Quota {
         cancelWait();
         return false;
       }
-      if (isNext() && group.allowsShared(byteCount) && hasRoom(byteCount)) {
+      if (isNext() && group.allowsShared(byteCount) && hasRoom(byteCount, group)) {
         cancelWait();
         update(heldSmallBytes, heldSharedBytes + byteCount, 0);
         return true;

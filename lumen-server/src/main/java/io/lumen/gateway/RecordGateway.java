@@ -3,7 +3,6 @@ package io.lumen.gateway;
 import io.lumen.audit.ConnectionAudit;
 import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.Records;
 import io.lumen.routing.SequentialWriteDetector;
 import io.netty.channel.Channel;
 import java.util.Comparator;
@@ -99,7 +98,13 @@ public final class RecordGateway {
 
   /** Returns the largest possible result of reading {@code keyCount} keys. */
   public long computeResultBytes(int keyCount) {
-    return Math.min(Math.max(1L, keyCount) * Records.MAX_BYTES, limits.maxResultBytes());
+    return computeResultBytes(keyCount, ReadLimit.NONE);
+  }
+
+  /** The same, if the values are truncated to {@code valueLimit} bytes. */
+  public long computeResultBytes(int keyCount, int valueLimit) {
+    return Math.min(
+        Math.max(1L, keyCount) * ReadLimit.computeRecordBytes(valueLimit), limits.maxResultBytes());
   }
 
   /**
@@ -209,6 +214,14 @@ public final class RecordGateway {
     /** For the results of reads: see {@link #computeResultBytes}. */
     public final Quota.Share reads;
 
+    /**
+     * For the set index {@link Quota#REPEATED_READS}. Its wait outlasts the connection, because the
+     * repeated read is in flight.
+     */
+    public final Quota.Share repeatedReads;
+
+    public final ReadLimit readLimit = new ReadLimit();
+
     /** For this connection's requests, which it attributes to their principal. */
     public final Backend backend;
 
@@ -245,6 +258,7 @@ public final class RecordGateway {
           .new Share(onResume, () -> writeQuota.hasWaiters(replicaSetPredictor.getAsInt()));
       writes = writeQuota.new Share(onResume);
       reads = replyQuota.new Share(onResume);
+      repeatedReads = replyQuota.new Share(onResume);
     }
 
     /** Returns whether the socket may be read. If not, the connection is resumed when it may. */

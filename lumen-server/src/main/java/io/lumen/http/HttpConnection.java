@@ -8,7 +8,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.gateway.Failures;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.Role;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -77,7 +76,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** The request that is being received. */
-  private record Exchange(HttpRequest head, String path, Route route, RequestBody body) {}
+  private record Exchange(HttpRequest head, String path, RequestBody body) {}
 
   /** What a response depends on. A request in flight keeps this instead of its head. */
   private record ResponseFormat(HttpVersion version, boolean isKeepAlive, boolean hasBody) {
@@ -253,19 +252,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     RequestHeads.checkBodyEncoding(head);
     String path = new QueryStringDecoder(head.uri()).rawPath();
     long bodyBytes = HttpUtil.getContentLength(head, 0L);
-    Route route;
-    try {
-      route = routeSelector.apply(head, path);
-    } catch (HttpException e) {
-      if (bodyBytes > 0 || HttpUtil.isTransferEncodingChunked(head)) {
-        throw e;
-      }
-      // Without a body the connection stays usable, so the refusal is an ordinary response.
-      route =
-          new Route(
-              head.method(), path, Role.NONE, 0, request -> CompletableFuture.failedFuture(e));
-    }
-    exchange = new Exchange(head, path, route, new RequestBody(bodyBytes, route.maxBodyBytes()));
+    // A refused body is never buffered. Without one, a refusal leaves the connection usable.
+    int maxBodyBytes =
+        bodyBytes > 0 || HttpUtil.isTransferEncodingChunked(head)
+            ? routeSelector.apply(head, path).maxBodyBytes()
+            : 0;
+    exchange = new Exchange(head, path, new RequestBody(bodyBytes, maxBodyBytes));
     if (HttpUtil.is100ContinueExpected(head)) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -286,7 +278,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       enterState(State.RESPONDING);
       Failures.requireSuccess(
           CompletableFuture.completedFuture(request)
-              .thenCompose(current.route().handler())
+              // The token may have been revoked since the head arrived.
+              .thenCompose(it -> routeSelector.apply(head, it.path()).handleRequest(it))
               .exceptionally(Response::forFailure)
               .thenAcceptAsync(response -> sendResponse(format, response), channel.eventLoop()));
     }

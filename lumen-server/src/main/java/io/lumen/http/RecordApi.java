@@ -12,6 +12,7 @@ import io.lumen.audit.ConnectionAudit;
 import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
 import io.lumen.gateway.Quota;
+import io.lumen.gateway.ReadLimit;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.http.Route.Request;
 import io.lumen.protocol.ByteSink;
@@ -69,9 +70,27 @@ final class RecordApi {
     String recordPath = RECORD_PATH_PREFIX + Route.KEY_PARAMETER;
     return List.of(
         new Route(GET, recordPath, Role.READ, 0, this::getRecord),
-        new Route(PUT, recordPath, Role.WRITE, MAX_VALUE_BYTES, this::putRecord),
-        new Route(HttpMethod.DELETE, recordPath, Role.WRITE, 0, this::deleteRecord),
-        new Route(POST, recordPath + RESET_SUFFIX, Role.WRITE, 0, this::resetRecord),
+        new Route(
+            PUT,
+            recordPath,
+            Role.WRITE,
+            MAX_VALUE_BYTES,
+            List.of(SEQUENCE_HEADER, TIME_HEADER),
+            this::putRecord),
+        new Route(
+            HttpMethod.DELETE,
+            recordPath,
+            Role.WRITE,
+            0,
+            List.of(SEQUENCE_HEADER),
+            this::deleteRecord),
+        new Route(
+            POST,
+            recordPath + RESET_SUFFIX,
+            Role.WRITE,
+            0,
+            List.of(GENERATION_HEADER),
+            this::resetRecord),
         new Route(GET, "/v1/meters:locate", Role.READ, 0, this::locateKey),
         new Route(GET, "/v1/meters:silent", Role.READ, 0, this::scanSilent),
         new Route(POST, "/v1/meters:batchGet", Role.READ, MAX_REQUEST_BYTES, this::getBatch),
@@ -128,7 +147,6 @@ final class RecordApi {
   }
 
   private CompletableFuture<Response> putRecord(Request request) {
-    new Query(request.head()).checkAllTaken();
     KeyVersion version = parseVersion(request);
     byte[] key = decodeKey(request.path(), "");
     long time = parseTime(request);
@@ -151,13 +169,6 @@ final class RecordApi {
         .thenApply(Response::forResult);
   }
 
-  private static void checkNoTime(Request request) {
-    if (request.head().headers().contains(TIME_HEADER)) {
-      throw new IllegalArgumentException(
-          "the header %s is only for a reading".formatted(TIME_HEADER));
-    }
-  }
-
   private static long parseTime(Request request) {
     List<String> values = request.head().headers().getAll(TIME_HEADER);
     return values.isEmpty()
@@ -165,13 +176,8 @@ final class RecordApi {
         : RecordJson.parseTime("header " + TIME_HEADER, String.join(",", values));
   }
 
-  /** A Lumen-Generation header is refused, because ignoring it would write in generation 0. */
   private static KeyVersion parseVersion(Request request) {
     String usage = "send Lumen-Sequence: SEQUENCE or GENERATION:SEQUENCE";
-    if (request.head().headers().contains(GENERATION_HEADER)) {
-      throw new IllegalArgumentException(
-          "the header %s is only for a reset; %s".formatted(GENERATION_HEADER, usage));
-    }
     return KeyVersion.parseWritten(
         "header " + SEQUENCE_HEADER, getRequiredHeader(request, SEQUENCE_HEADER, usage));
   }
@@ -185,8 +191,6 @@ final class RecordApi {
   }
 
   private CompletableFuture<Response> deleteRecord(Request request) {
-    new Query(request.head()).checkAllTaken();
-    checkNoTime(request);
     KeyVersion deletion = parseVersion(request);
     byte[] key = decodeKey(request.path(), "");
     return reserveResult(request, 1, gateway.getBackend().findSetIndex(Partitions.compute(key)))
@@ -195,8 +199,6 @@ final class RecordApi {
   }
 
   private CompletableFuture<Response> resetRecord(Request request) {
-    new Query(request.head()).checkAllTaken();
-    checkNoTime(request);
     String usage =
         "send the time of the reset in Unix milliseconds, and then write with Lumen-Sequence: GENERATION:SEQUENCE";
     long generation =
@@ -237,11 +239,30 @@ final class RecordApi {
 
   private CompletableFuture<RecordList> readRecords(Request request, RecordList keys) {
     long cutoffTime = parseCutoffTime(request);
-    Backend backend = request.account().backend;
-    return reserveResult(request, keys.size(), findSetIndex(keys))
+    RecordGateway.Account account = request.account();
+    CompletableFuture<ReadResult> read =
+        cutoffTime < 0
+            ? readLiveRecords(request, keys, account.readLimit.getValueBytes(), account.backend)
+            : reserveResult(request, keys.size(), findSetIndex(keys))
+                .thenCompose(_ -> account.backend.readCutoff(cutoffTime, keys));
+    return read.thenApply(ReadResult::getRecordsOrThrow);
+  }
+
+  /** A truncated result is read again, without a limit and without counting it again. */
+  private CompletableFuture<ReadResult> readLiveRecords(
+      Request request, RecordList keys, int valueLimit, Backend backend) {
+    ReadLimit.applyLimit(keys, valueLimit);
+    return reserveResult(request, keys.size(), valueLimit, findSetIndex(keys))
+        .thenCompose(_ -> backend.readEach(keys))
         .thenCompose(
-            _ -> cutoffTime < 0 ? backend.readEach(keys) : backend.readCutoff(cutoffTime, keys))
-        .thenApply(ReadResult::getRecordsOrThrow);
+            read -> {
+              if (!request.account().readLimit.recordResult(read.records(), valueLimit)) {
+                return CompletableFuture.completedFuture(read);
+              }
+              read.records().release();
+              request.account().reads.shrinkTo(0);
+              return readLiveRecords(request, keys, ReadLimit.NONE, gateway.getBackend());
+            });
   }
 
   /** Returns -1 without one. A read ignores other parameters, unless they misspell this one. */
@@ -255,11 +276,15 @@ final class RecordApi {
         index -> Records.computePartition(records.getBuffer(), records.getOffset(index)));
   }
 
-  /** Base64 makes the response a third larger than the result. */
   private CompletableFuture<Boolean> reserveResult(Request request, int keyCount, int setIndex) {
-    return request
-        .admission()
-        .acquire(request.account().reads, gateway.computeResultBytes(keyCount) / 3 * 4, setIndex);
+    return reserveResult(request, keyCount, ReadLimit.NONE, setIndex);
+  }
+
+  /** Base64 makes the response a third larger than the result. */
+  private CompletableFuture<Boolean> reserveResult(
+      Request request, int keyCount, int valueLimit, int setIndex) {
+    long byteCount = gateway.computeResultBytes(keyCount, valueLimit) / 3 * 4;
+    return request.admission().acquire(request.account().reads, byteCount, setIndex);
   }
 
   private CompletableFuture<Response> getBatch(Request request) {

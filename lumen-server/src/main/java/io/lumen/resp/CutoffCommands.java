@@ -22,6 +22,21 @@ final class CutoffCommands {
     return command == Command.METER_GET && arguments.getCount() > 1;
   }
 
+  /**
+   * Throws {@link IllegalArgumentException} if a read of several keys seems to name a cut-off. It
+   * would take the option for two further keys, and return live readings.
+   */
+  static void checkNoOption(Command command, Arguments arguments) {
+    for (int index = 0; !command.isWrite() && index < arguments.getCount() - 1; index++) {
+      if (arguments.getLength(index) == OPTION.length()
+          && arguments.getKeyword(index).equals(OPTION)
+          && arguments.getKeyword(index + 1).matches("\\d+")) {
+        throw new IllegalArgumentException(
+            "this command takes only keys; send METER.GET key CUTOFF time for each key");
+      }
+    }
+  }
+
   static long parseTime(Arguments arguments, int index) {
     return arguments.parseNumber(index, "CUTOFF time", Long.MAX_VALUE);
   }

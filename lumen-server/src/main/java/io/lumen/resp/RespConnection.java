@@ -286,6 +286,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
           && !isCutoffRead()
           && session.isAllowed(parser.getCommand())) {
         try {
+          CutoffCommands.checkNoOption(parser.getCommand(), parser.getArguments());
           pipeline.parseVersions(parser.getCommand(), parser.getArguments());
         } catch (IllegalArgumentException | LifeCycleException e) {
           parser.reject("ERR " + e.getMessage());

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpConnectionTest {
   private static final String LARGE_READ =
-      HttpFixture.encodePost("batchGet", "{\"keys\":" + Collections.nCopies(100, "\"k\"") + "}");
+      HttpFixture.encodePost("batchGet", "{\"keys\":" + Collections.nCopies(5000, "\"k\"") + "}");
 
   @AutoClose private final HttpFixture fixture = new HttpFixture();
 

@@ -32,6 +32,7 @@ final class HttpFixture implements AutoCloseable {
           backend,
           scheduler,
           new GatewayLimits(MEMORY_BYTES, MEMORY_BYTES, MEMORY_BYTES, 64 << 20, MEMORY_BYTES / 2));
+  boolean isAuthorized = true;
   private final List<Route> routes =
       new RecordApi(gateway, scheduler::execute, scheduler::execute).createRoutes();
 
@@ -58,6 +59,9 @@ final class HttpFixture implements AutoCloseable {
   }
 
   private Route selectRoute(HttpRequest head, String path) {
+    if (!isAuthorized) {
+      throw new HttpException(HttpResponseStatus.UNAUTHORIZED, "the token is revoked");
+    }
     HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
     return routes.stream()
         .filter(route -> route.method().equals(method) && route.matchesPath(path))

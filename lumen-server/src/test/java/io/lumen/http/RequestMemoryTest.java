@@ -3,6 +3,7 @@ package io.lumen.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.http.HttpFixture.Client;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -105,7 +106,7 @@ class RequestMemoryTest {
   @Test
   void releasesTheBodyOfARequestThatClosesWhileItWaitsForAdmission() {
     String request =
-        HttpFixture.encodePost("batchGet", "{\"keys\":[" + "\"k\",".repeat(100) + "\"k\"]}");
+        HttpFixture.encodePost("batchGet", "{\"keys\":[" + "\"k\",".repeat(5000) + "\"k\"]}");
     Client admitted = fixture.connect();
     Client waiting = fixture.connect();
     admitted.send(request);
@@ -145,5 +146,32 @@ class RequestMemoryTest {
     fixture.scheduler.runTasks();
 
     assertThat(client.receiveAll()).startsWith("HTTP/1.1 400").contains(expectedError);
+  }
+
+  @Test
+  void batchReadsOfSmallValuesDoNotWaitForEachOther() {
+    String request =
+        HttpFixture.encodePost("batchGet", "{\"keys\":" + Collections.nCopies(40, "\"k\"") + "}");
+
+    Stream.generate(fixture::connect).limit(20).forEach(client -> client.send(request));
+    fixture.scheduler.runTasks();
+
+    assertThat(fixture.backend.pendingRequests).hasSize(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1023", "1024", "1025", "65536"})
+  void valueAboveTheReadLimitIsReturnedWhole(int valueBytes) {
+    String value = "v".repeat(valueBytes);
+    Client client = fixture.connect();
+    client.send(
+        "PUT /v1/meters/k HTTP/1.1\r\nLumen-Sequence: 1\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(valueBytes, value));
+    client.receiveAll();
+
+    client.send("GET /v1/meters/k HTTP/1.1\r\n\r\n");
+
+    assertThat(client.receiveAll()).endsWith("\r\n" + value);
+    assertReleased(client);
   }
 }

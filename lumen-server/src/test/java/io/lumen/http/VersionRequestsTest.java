@@ -102,6 +102,8 @@ class VersionRequestsTest {
     "PUT, /k, 'Lumen-Sequence: 1\r\nLumen-Time: 1700000000000', Unix seconds",
     "DELETE, /k, 'Lumen-Sequence: 1\r\nLumen-Time: 1700000000', only for a reading",
     "PUT, /k, 'Lumen-Sequence: 1\r\nLumen-Generation: 40', only for a reset",
+    "POST, /k:reset, 'Lumen-Generation: 1700000000000\r\nLumen-Sequence: 1', only for a PUT",
+    "GET, /k, Lumen-Cutoff: 1700000000, not a request header",
     "DELETE, /k, Lumen-Sequence: 40:none, GENERATION:SEQUENCE"
   })
   void refusesAnInvalidVersion(String method, String suffix, String header, String cause) {
@@ -130,5 +132,33 @@ class VersionRequestsTest {
         .startsWith("HTTP/1.1 409")
         .contains("feature level")
         .doesNotContain("outcome");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', Lumen-Generation: 1700000000000, the field generation",
+    "'', lumen-time: 1700000000, the field time",
+    "'', Lumen-Sequence: 1700000000000:1, the field sequence",
+    "?dry_run=true, Accept: */*, dry_run"
+  })
+  void batchRefusesInputThatItWouldIgnore(String query, String header, String cause) {
+    String body = "{\"records\":[{\"key\":\"k\",\"sequence\":1,\"value\":\"\"}]}";
+    client.send(
+        HttpFixture.encodePost("batchPut" + query, body)
+            .replace("Content-Length", header + "\r\nContent-Length"));
+
+    assertThat(client.receiveAll()).startsWith("HTTP/1.1 400").contains(cause);
+    assertThat(fixture.backend.versionsByKey).isEmpty();
+  }
+
+  @Test
+  void tokenThatIsRevokedBeforeTheBodyWritesNothing() {
+    client.send("PUT /v1/meters/k HTTP/1.1\r\nLumen-Sequence: 1\r\nContent-Length: 1\r\n\r\n");
+    fixture.isAuthorized = false;
+
+    client.send("v");
+
+    assertThat(client.receiveAll()).startsWith("HTTP/1.1 401");
+    assertThat(fixture.backend.versionsByKey).isEmpty();
   }
 }

@@ -147,4 +147,13 @@ class VersionCommandsTest {
             "*3\r\n" + encode("a", "40:7") + encode("b", "0:none") + encode("c", "UNREACHABLE"));
     assertThat(client.call("METER.LOCATE", "k", "j")).startsWith("-ERR syntax error");
   }
+
+  @Test
+  void readOfSeveralKeysDoesNotTakeACutoffForKeys() {
+    client.call("METER.PUT", "k", "1", "live");
+
+    assertThat(client.call("METER.MGET", "k", "CUTOFF", "1700000000")).startsWith("-ERR");
+    assertThat(client.call("MGET", "cutoff", "1700000000", "k")).startsWith("-ERR");
+    assertThat(client.call("MGET", "cutoff", "k")).isEqualTo("*2\r\n$-1\r\n$4\r\nlive\r\n");
+  }
 }
