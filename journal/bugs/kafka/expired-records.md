@@ -19,6 +19,6 @@ The first design failed the task at once. That would discard buffered records of
 `lumen.skip.expired=true` continues instead, with a warning and `ExpiredTotal`.
 
 **Limits.** The range is an upper bound: it includes stored records that were not committed. Kafka does not say what deleted offsets held, so these are reported although no reading is lost:
-a gap that expires within a second of being read, and unread markers or filtered records, also a marker after an offset of 0.3.0. A group whose offsets have expired looks like a new connector.
+a gap that expires within a second of being read, and unread markers or filtered records, also a marker after an offset of 0.3.0. A group whose offsets had expired looked like a new connector, until [a later fix](expired-offsets-hide-expired-records.md).
 
 **Tests.** The expiry cases of `SinkRebalanceTest`, `SinkIsolationTest` and `KafkaSinkIT`.

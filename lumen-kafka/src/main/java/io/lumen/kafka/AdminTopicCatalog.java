@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
+import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
+import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -31,6 +34,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -96,6 +100,27 @@ final class AdminTopicCatalog implements TopicCatalog, AutoCloseable {
       return awaitResult(description).topicId();
     } catch (UnknownTopicOrPartitionException e) {
       return Uuid.ZERO_UUID;
+    }
+  }
+
+  @Override
+  public Set<String> fetchCompactedTopics(Set<String> topics) {
+    return admin
+        .describeConfigs(
+            topics.stream().map(it -> new ConfigResource(ConfigResource.Type.TOPIC, it)).toList())
+        .values()
+        .entrySet()
+        .stream()
+        .filter(entry -> awaitCleanupPolicy(entry.getValue()).contains(CLEANUP_POLICY_COMPACT))
+        .map(entry -> entry.getKey().name())
+        .collect(toSet());
+  }
+
+  private static String awaitCleanupPolicy(KafkaFuture<Config> config) {
+    try {
+      return awaitResult(config).get(CLEANUP_POLICY_CONFIG).value();
+    } catch (UnknownTopicOrPartitionException e) {
+      return "";
     }
   }
 

@@ -38,6 +38,8 @@ final class AssignedPartitions {
   private final SinkTaskContext context;
   private final ConsumerState consumer;
   private final TopicCatalog catalog;
+  private final ExpiredRecords expiredRecords;
+  private final CompactedTopics compactedTopics;
   private final BacklogFactory backlogFactory;
   private final LongSupplier clock;
   private final Map<TopicPartition, PartitionBacklog> backlogs = new HashMap<>();
@@ -50,10 +52,13 @@ final class AssignedPartitions {
       ConsumerState consumer,
       TopicCatalog catalog,
       ExpiredRecords expiredRecords,
+      CompactedTopics compactedTopics,
       LongSupplier clock) {
     this.context = context;
     this.consumer = consumer;
     this.catalog = catalog;
+    this.expiredRecords = expiredRecords;
+    this.compactedTopics = compactedTopics;
     this.clock = clock;
     backlogFactory = new BacklogFactory(catalog, expiredRecords);
     nextAttemptNanos = clock.getAsLong();
@@ -138,6 +143,7 @@ final class AssignedPartitions {
   private void startPartitions(Set<TopicPartition> partitions, long clusterId) {
     // The IDs come first, so that the next commit notices any later recreation of a topic.
     Map<String, Uuid> topicIds = fetchTopicIds(partitions);
+    compactedTopics.checkTopics(topicIds.keySet());
     Map<TopicPartition, OffsetAndMetadata> committedOffsets =
         catalog.fetchCommittedOffsets(partitions);
     Map<TopicPartition, LogState> states = catalog.fetchLogStates(partitions);
@@ -162,15 +168,15 @@ final class AssignedPartitions {
 
   /**
    * Returns an offset for each of the partitions or for none, because Connect adds an unchecked
-   * offset for a partition that the result omits.
+   * offset for a partition that the result omits. It also does so for a revoked partition, if a
+   * wakeup interrupted that revocation; a stopping task is asked for all that it ever had.
    */
   Map<TopicPartition, OffsetAndMetadata> getCommittableOffsets(
       Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
     try {
       removeRecreatedTopics();
-      Set<TopicPartition> assignment = context.assignment();
-      if (consumedOffsets.keySet().stream()
-          .anyMatch(it -> assignment.contains(it) && !backlogs.containsKey(it))) {
+      if (!backlogs.keySet().containsAll(consumedOffsets.keySet())
+          || !compactedTopics.checkTopics(getTopics(backlogs.keySet()))) {
         return Map.of();
       }
       Map<TopicPartition, LogState> states = catalog.fetchLogStates(backlogs.keySet());
@@ -181,16 +187,15 @@ final class AssignedPartitions {
       checkLogs(states);
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       consumedOffsets.forEach(
-          (partition, consumed) -> {
-            PartitionBacklog backlog = startedBacklogs.get(partition);
-            if (backlog != null) {
-              offsets.put(partition, backlog.getCommittableOffset(consumed.offset()));
-            }
-          });
+          (partition, consumed) ->
+              offsets.put(
+                  partition,
+                  requireNonNull(startedBacklogs.get(partition))
+                      .getCommittableOffset(consumed.offset())));
       return offsets;
     } catch (KafkaException e) {
       LOG.warn(
-          "Cannot fetch the topic IDs or leader epochs, so no offset is committed: cause={}",
+          "Cannot fetch the topic IDs, cleanup policies or leader epochs, so no offset is committed: cause={}",
           e.toString());
       return Map.of();
     }
@@ -200,7 +205,9 @@ final class AssignedPartitions {
   private void checkLogs(Map<TopicPartition, LogState> states) {
     states.forEach(
         (partition, state) -> {
-          if (!requireNonNull(backlogs.get(partition)).checkLog(state)) {
+          PartitionBacklog backlog = requireNonNull(backlogs.get(partition));
+          backlog.removeExpiredGaps(partition, state, expiredRecords);
+          if (!backlog.checkLog(state)) {
             LOG.info(
                 "The log has changed, and is read again from the committed offset: partition={},"
                     + " leaderEpoch={}, startOffset={}",
@@ -230,6 +237,10 @@ final class AssignedPartitions {
   }
 
   private Map<String, Uuid> fetchTopicIds(Set<TopicPartition> partitions) {
-    return catalog.fetchTopicIds(partitions.stream().map(TopicPartition::topic).collect(toSet()));
+    return catalog.fetchTopicIds(getTopics(partitions));
+  }
+
+  private static Set<String> getTopics(Set<TopicPartition> partitions) {
+    return partitions.stream().map(TopicPartition::topic).collect(toSet());
   }
 }

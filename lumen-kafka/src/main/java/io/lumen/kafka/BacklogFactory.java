@@ -4,13 +4,16 @@ import io.lumen.kafka.TopicCatalog.EpochEnd;
 import io.lumen.kafka.TopicCatalog.LogState;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where a topic partition starts: at its committed offset, or where the leader's log
  * diverges from the log of that offset (journal/decisions/kafka-leader-epochs.md).
+ *
+ * <p>Invariant: a log that starts above that offset is reported to {@link ExpiredRecords}, whoever
+ * committed the offset. A missing offset is 0, because Kafka also deletes a stopped group's
+ * offsets.
  */
 final class BacklogFactory {
   private final TopicCatalog catalog;
@@ -32,26 +35,19 @@ final class BacklogFactory {
       OffsetScope scope,
       @Nullable OffsetAndMetadata committed,
       @Nullable LogState state) {
-    // Until a leader supplies the log's start, an offset of no topic stands for a missing one.
     OffsetAndMetadata start =
         committed != null && isInScope(partition, committed, scope)
             ? committed
-            : new OffsetScope(scope.clusterId(), Uuid.ZERO_UUID)
-                .createOffset(0, new EpochHistory(0));
-    long nextOffset = OffsetScope.parseNextOffset(start);
-    // An operator's offset, or a missing one, asks for whatever the log retains from there.
-    boolean isLossPossible = scope.equals(OffsetScope.parseMetadata(start));
-    if (state == null
-        || (isLossPossible
-            && state.startOffset() > nextOffset
-            && !expiredRecords.reportOffsets(partition, nextOffset, state.startOffset()))) {
+            : scope.createOffset(0, new EpochHistory(0));
+    if (state == null) {
       return new PartitionBacklog(scope, new EpochHistory(start.offset()), null, start);
     }
     EpochHistory history = OffsetScope.parseHistory(start);
-    long committedEndOffset = history.getEndOffset();
-    history.truncateToLog(state.leaderEpoch(), epoch -> catalog.fetchEpochEnd(partition, epoch));
-    if (history.getEndOffset() < committedEndOffset) {
-      nextOffset = history.getEndOffset();
+    long nextOffset =
+        truncateHistory(partition, history, OffsetScope.parseNextOffset(start), state);
+    boolean hasExpiredRecords = nextOffset < state.startOffset();
+    if (hasExpiredRecords) {
+      expiredRecords.reportOffsets(partition, nextOffset, state.startOffset());
     }
     if (history.getEndOffset() < state.startOffset()) {
       history = new EpochHistory(state.startOffset());
@@ -61,11 +57,41 @@ final class BacklogFactory {
             ? catalog.fetchEpochEnd(partition, state.leaderEpoch() - 1)
             : new EpochEnd(EpochHistory.UNKNOWN_EPOCH, 0);
     history.assignEpochs(state.leaderEpoch(), previousEpochEnd);
-    return new PartitionBacklog(
-        scope,
-        history,
-        new LeaderLog(state.leaderEpoch(), previousEpochEnd),
-        scope.createOffset(Math.max(nextOffset, state.startOffset()), history));
+    history.addLeaderEpoch(state.leaderEpoch(), nextOffset);
+    var backlog =
+        new PartitionBacklog(
+            scope,
+            history,
+            new LeaderLog(state.leaderEpoch(), previousEpochEnd),
+            scope.createOffset(Math.max(nextOffset, state.startOffset()), history));
+    if (hasExpiredRecords && !expiredRecords.isSkipEnabled()) {
+      backlog.freezeOffset(start);
+    }
+    return backlog;
+  }
+
+  /**
+   * Truncates {@code history} to the leader's log, and returns the first offset of that log that
+   * may be unread, which is at most {@code nextOffset}.
+   */
+  private long truncateHistory(
+      TopicPartition partition, EpochHistory history, long nextOffset, LogState state) {
+    long committedEndOffset = history.getEndOffset();
+    int committedEpoch = history.getLastEpoch();
+    history.truncateToLog(state.leaderEpoch(), epoch -> catalog.fetchEpochEnd(partition, epoch));
+    long commonEndOffset = nextOffset;
+    if (history.getEndOffset() < committedEndOffset) {
+      commonEndOffset = history.getEndOffset();
+    } else if (committedEndOffset < nextOffset
+        && committedEpoch != EpochHistory.UNKNOWN_EPOCH
+        && committedEpoch < state.leaderEpoch()) {
+      commonEndOffset = catalog.fetchEpochEnd(partition, committedEpoch).endOffset();
+    }
+    if (commonEndOffset >= nextOffset) {
+      return nextOffset;
+    }
+    // The leader reports the log's start for every earlier divergence.
+    return commonEndOffset > state.startOffset() ? commonEndOffset : 0;
   }
 
   private static boolean isInScope(

@@ -40,6 +40,27 @@ final class BatchWriter {
 
   private static final long MAX_REFUSAL_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * The longest that a record waits for the clock, and delays its partition's offset. It is twice
+   * the lead that Kafka 4 allows a timestamp by default ({@code message.timestamp.after.max.ms}).
+   */
+  private static final Duration MAX_CLOCK_WAIT = Duration.ofHours(2);
+
+  private enum Readiness {
+    READY,
+    NEEDS_UPGRADE,
+    /** Valid by its timestamp, so that a replay would store it. It waits as {@code OVERLOADED}. */
+    AHEAD_OF_CLOCK
+  }
+
+  private record RecordGroup(
+      Readiness readiness, List<PendingRecord> records, RecordList encodedRecords) {
+    RecordGroup(Readiness readiness, int recordCapacity, int byteCapacity) {
+      this(
+          readiness, new ArrayList<>(recordCapacity), new RecordList(recordCapacity, byteCapacity));
+    }
+  }
+
   private record Attempt(
       PendingBatch batch,
       boolean needsUpgrade,
@@ -83,37 +104,70 @@ final class BatchWriter {
   }
 
   /**
-   * Sends the batch without its invalid records. Those whose generation or time needs an upgrade of
-   * the cluster are sent as a separate batch, because the client refuses a call as a whole.
+   * Sends the batch without its invalid records, as one batch for each {@link Readiness}, because
+   * the client refuses a call as a whole.
    */
   void sendBatch(PendingBatch batch) {
     int byteCapacity = 0;
     for (PendingRecord record : batch.getRecords()) {
       byteCapacity += record.getPayloadBytes() + ENCODING_OVERHEAD_BYTES;
     }
-    var encodedRecords = new RecordList(batch.getRecords().size(), byteCapacity);
-    List<PendingRecord> supportedRecords = new ArrayList<>(batch.getRecords().size());
-    var encodedUnsupportedRecords = new RecordList(0, 0);
-    List<PendingRecord> unsupportedRecords = new ArrayList<>();
+    var ready = new RecordGroup(Readiness.READY, batch.getRecords().size(), byteCapacity);
+    var unsupported = new RecordGroup(Readiness.NEEDS_UPGRADE, 0, 0);
+    var early = new RecordGroup(Readiness.AHEAD_OF_CLOCK, 0, 0);
     for (PendingRecord record : batch.getRecords()) {
       try {
-        boolean isSupported = client.isWriteSupported(record.generation(), record.time());
-        encodeRecord(record, isSupported ? encodedRecords : encodedUnsupportedRecords);
-        (isSupported ? supportedRecords : unsupportedRecords).add(record);
+        RecordGroup group =
+            switch (getReadiness(record)) {
+              case READY -> ready;
+              case NEEDS_UPGRADE -> unsupported;
+              case AHEAD_OF_CLOCK -> early;
+            };
+        encodeRecord(record, group.encodedRecords());
+        group.records().add(record);
       } catch (IllegalArgumentException e) {
         reportInvalidRecord(record, new DataException(e.getMessage(), e));
       }
     }
-    if (supportedRecords.isEmpty()) {
-      batch.retainRecords(unsupportedRecords);
-      startAttempt(batch, encodedUnsupportedRecords, true);
-      return;
+    // The first group that has records keeps the batch, and so its backoff.
+    RecordGroup first = ready;
+    for (RecordGroup group : List.of(unsupported, early)) {
+      if (first.records().isEmpty()) {
+        first = group;
+      } else if (!group.records().isEmpty()) {
+        startAttempt(batch.createSibling(group.records()), group);
+      }
     }
-    if (!unsupportedRecords.isEmpty()) {
-      startAttempt(batch.createSibling(unsupportedRecords), encodedUnsupportedRecords, true);
+    batch.retainRecords(first.records());
+    startAttempt(batch, first);
+  }
+
+  /**
+   * @throws IllegalArgumentException if the record cannot be written within {@link #MAX_CLOCK_WAIT}
+   */
+  private Readiness getReadiness(PendingRecord record) {
+    try {
+      return client.isWriteSupported(record.generation(), record.time())
+          ? Readiness.READY
+          : Readiness.NEEDS_UPGRADE;
+    } catch (IllegalArgumentException e) {
+      if (isWritableAfterMaxClockWait(record)) {
+        retryWarning.logWarning(record.source(), "cause=" + e.getMessage());
+        return Readiness.AHEAD_OF_CLOCK;
+      }
+      throw e;
     }
-    batch.retainRecords(supportedRecords);
-    startAttempt(batch, encodedRecords, false);
+  }
+
+  private boolean isWritableAfterMaxClockWait(PendingRecord record) {
+    try {
+      client.isWriteSupported(
+          Math.max(0, record.generation() - MAX_CLOCK_WAIT.toMillis()),
+          Math.max(0, record.time() - MAX_CLOCK_WAIT.toSeconds()));
+      return true;
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
   }
 
   private static void encodeRecord(PendingRecord record, RecordList target) {
@@ -137,12 +191,18 @@ final class BatchWriter {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The queued attempt carries any failure.
-  private void startAttempt(PendingBatch batch, RecordList encodedRecords, boolean needsUpgrade) {
+  private void startAttempt(PendingBatch batch, RecordGroup group) {
     if (!batch.isFinished()) {
       long nowNanos = clock.getAsLong();
       stallDeadlines.add(new StallDeadline(batch, nowNanos + stallTimeoutNanos));
-      var attempt = new Attempt(batch, needsUpgrade, nowNanos, client.writeRecords(encodedRecords));
-      attempt.outcomes().whenComplete((outcomes, failure) -> completedAttempts.add(attempt));
+      CompletableFuture<List<Outcome>> result =
+          group.readiness() == Readiness.AHEAD_OF_CLOCK
+              ? CompletableFuture.completedFuture(
+                  Collections.nCopies(group.records().size(), Outcome.OVERLOADED))
+              : client.writeRecords(group.encodedRecords());
+      var attempt =
+          new Attempt(batch, group.readiness() == Readiness.NEEDS_UPGRADE, nowNanos, result);
+      result.whenComplete((outcomes, failure) -> completedAttempts.add(attempt));
     }
   }
 

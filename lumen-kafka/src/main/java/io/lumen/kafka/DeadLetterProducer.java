@@ -44,7 +44,11 @@ final class DeadLetterProducer implements ErrantRecordReporter, AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The callback gets every result.
   public Future<Void> report(SinkRecord record, Throwable cause) {
     ConsumerRecord<byte[], byte[]> original = ConnectInternals.getOriginalRecord(record);
-    Long timestamp = original.timestamp() < 0 ? null : original.timestamp();
+    // The topic may refuse a future timestamp (message.timestamp.after.max.ms).
+    Long timestamp =
+        original.timestamp() < 0
+            ? null
+            : Math.min(original.timestamp(), System.currentTimeMillis());
     var deadLetter =
         new ProducerRecord<>(
             topic,

@@ -1,5 +1,7 @@
 package io.lumen.kafka;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
@@ -13,29 +15,40 @@ final class ExpiredRecords {
   private static final String MESSAGE =
       "Kafka has deleted records before the sink committed them, so their readings may be lost";
 
+  private record Range(TopicPartition partition, long firstOffset, long endOffset) {
+    @Override
+    public String toString() {
+      return "partition=%s, firstOffset=%d, lastOffset=%d"
+          .formatted(partition, firstOffset, endOffset - 1);
+    }
+  }
+
   private final boolean isSkipEnabled;
   private final SinkMetrics metrics;
-  private final Map<TopicPartition, String> fatalRanges = new LinkedHashMap<>();
+  private final Map<TopicPartition, Range> fatalRanges = new LinkedHashMap<>();
 
   ExpiredRecords(boolean isSkipEnabled, SinkMetrics metrics) {
     this.isSkipEnabled = isSkipEnabled;
     this.metrics = metrics;
   }
 
-  /** Reports the offsets below {@code endOffset}, and returns whether the task may skip them. */
-  boolean reportOffsets(TopicPartition partition, long firstOffset, long endOffset) {
-    String range =
-        "partition=%s, firstOffset=%d, lastOffset=%d"
-            .formatted(partition, firstOffset, endOffset - 1);
-    if (isSkipEnabled || fatalRanges.put(partition, range) == null) {
-      metrics.countExpiredOffsets(endOffset - firstOffset);
+  boolean isSkipEnabled() {
+    return isSkipEnabled;
+  }
+
+  /** Reports the offsets from {@code firstOffset} to below {@code endOffset}. */
+  void reportOffsets(TopicPartition partition, long firstOffset, long endOffset) {
+    var range = new Range(partition, firstOffset, endOffset);
+    Range previous = isSkipEnabled ? null : fatalRanges.put(partition, range);
+    long newOffsetCount = endOffset - (previous == null ? firstOffset : previous.endOffset());
+    if (newOffsetCount > 0) {
+      metrics.countExpiredOffsets(newOffsetCount);
       LOG.warn(
           "{}: {}. The task {}.",
           MESSAGE,
           range,
           isSkipEnabled ? "continues" : "fails once Lumen has stored its buffered records");
     }
-    return isSkipEnabled;
   }
 
   boolean mustFailTask() {
@@ -44,8 +57,14 @@ final class ExpiredRecords {
 
   ConnectException createFailure() {
     return new ConnectException(
-        ("%s: %s. Resend those readings if you can, and raise the topic's retention. To continue,"
-                + " rewind the connector or set %s=true; see 'Expired records' in docs/clients/kafka.md")
-            .formatted(MESSAGE, String.join("; ", fatalRanges.values()), SinkConfig.SKIP_EXPIRED));
+        ("%s: %s. A connector without offsets, also a new one, starts at offset 0. After an unclean"
+                + " leader election, the loss can begin before firstOffset. Resend the missing"
+                + " readings, and raise the topic's retention. To continue, rewind the connector"
+                + " with kafka-consumer-groups.sh --reset-offsets --to-earliest, or accept every"
+                + " expiry with %s=true; see 'Expired records' in docs/clients/kafka.md")
+            .formatted(
+                MESSAGE,
+                fatalRanges.values().stream().map(Range::toString).collect(joining("; ")),
+                SinkConfig.SKIP_EXPIRED));
   }
 }

@@ -19,7 +19,9 @@ import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.header.Header;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -33,6 +35,9 @@ final class NumberExtractor {
     FIELD,
     TIMESTAMP
   }
+
+  /** As Unix seconds this is in the year 5138, and as milliseconds in 1973. */
+  private static final long MIN_TIME_MILLIS = 100_000_000_000L;
 
   private static final int MAX_DIGIT_COUNT = 19;
   private static final JsonFactory JSON = new JsonFactory();
@@ -65,9 +70,25 @@ final class NumberExtractor {
 
   /** Returns the number, or throws {@link DataException} if it is missing or malformed. */
   long extractNumber(SinkRecord record) {
-    Long number = findNumber(record);
-    if (number != null) {
-      return number;
+    return parseNumber(extractContent(record));
+  }
+
+  /** Like {@link #extractNumber}, in Unix seconds. Only a plain integer has no known unit. */
+  long extractUnixSeconds(SinkRecord record) {
+    Object content = extractContent(record);
+    long time = parseNumber(content);
+    boolean isMillis =
+        time >= MIN_TIME_MILLIS
+            || source == Source.TIMESTAMP
+            || content instanceof Date
+            || isTimeText(decodeText(content));
+    return isMillis ? Math.floorDiv(time, 1000) : time;
+  }
+
+  private Object extractContent(SinkRecord record) {
+    Object content = findContent(record);
+    if (content != null) {
+      return content;
     }
     // Deleting the current sequence instead would be unsafe to replay.
     throw new DataException(
@@ -83,14 +104,30 @@ final class NumberExtractor {
    * @throws DataException if it is malformed
    */
   @Nullable Long findNumber(SinkRecord record) {
-    Object content =
-        switch (source) {
-          case HEADER -> findHeader(record);
-          case INT64_HEADER -> decodeInt64(findHeader(record));
-          case FIELD -> record.value() == null ? findHeader(record) : findField(record.value());
-          case TIMESTAMP -> record.timestamp();
-        };
+    Object content = findContent(record);
     return content == null ? null : parseNumber(content);
+  }
+
+  private @Nullable Object findContent(SinkRecord record) {
+    return switch (source) {
+      case HEADER -> findHeader(record);
+      case INT64_HEADER -> decodeInt64(findHeader(record));
+      case FIELD -> record.value() == null ? findHeader(record) : findField(record.value());
+      case TIMESTAMP -> findProducerTimestamp(record);
+    };
+  }
+
+  /** The exception fails the task, because every record of the topic would be a dead letter. */
+  private @Nullable Long findProducerTimestamp(SinkRecord record) {
+    if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
+      throw new ConnectException(
+          ("lumen.%s.source=timestamp needs the producer's timestamp, but the broker has replaced"
+                  + " it: %s, message.timestamp.type=LogAppendTime. Use another source. Or set"
+                  + " message.timestamp.type=CreateTime, set the connector's offsets beyond such"
+                  + " records, and resend them")
+              .formatted(quantity, RecordWarning.describePosition(record)));
+    }
+    return record.timestamp();
   }
 
   @SuppressWarnings("JavaUtilDate") // Connect represents its Timestamp type as a Date.
@@ -105,15 +142,23 @@ final class NumberExtractor {
         return number;
       }
     }
-    String text = content instanceof byte[] bytes ? new String(bytes, UTF_8) : content.toString();
+    String text = decodeText(content);
     try {
-      return text.indexOf(':') < 0 ? Long.parseLong(text) : parseTimeMillis(text);
+      return isTimeText(text) ? parseTimeMillis(text) : Long.parseLong(text);
     } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
       throw new DataException(
           ("The %s must be a decimal integer below 2^63, or an ISO 8601 time such as"
                   + " 2026-03-01T12:00:00Z, but is '%.40s'")
               .formatted(describeSource(), text.replaceAll("\\p{Cntrl}", "?")));
     }
+  }
+
+  private static String decodeText(Object content) {
+    return content instanceof byte[] bytes ? new String(bytes, UTF_8) : content.toString();
+  }
+
+  private static boolean isTimeText(String text) {
+    return text.indexOf(':') >= 0;
   }
 
   /**
@@ -166,8 +211,16 @@ final class NumberExtractor {
     };
   }
 
+  /** Returns the last header of that name, or else the last whose name differs only in case. */
   private @Nullable Object findHeader(SinkRecord record) {
     Header header = record.headers().lastWithName(name);
+    if (header == null) {
+      for (Header candidate : record.headers()) {
+        if (candidate.key().equalsIgnoreCase(name)) {
+          header = candidate;
+        }
+      }
+    }
     return header == null ? null : header.value();
   }
 

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: every record of that log below {@code unreadOffset} is in one of the batches, or is
  * durable in Lumen, or was filtered or reported to the dead letter queue. A consumer skips expired
  * records as silently as compacted or aborted ones. So {@code unreadOffset} passes an offset that
- * was not delivered only once the leader has confirmed that it had not expired.
+ * was not delivered only once the leader has confirmed that it had not expired, or once its expiry
+ * was reported.
  */
 final class PartitionBacklog {
   private final Set<PendingBatch> batches = new HashSet<>();
@@ -35,6 +37,9 @@ final class PartitionBacklog {
 
   /** The committable offset as of the last successful {@link #checkLog}. */
   private OffsetAndMetadata checkedOffset;
+
+  /** Whether {@link #checkedOffset} stays, because the task must fail for records after it. */
+  private boolean isOffsetFrozen;
 
   /** Creates a backlog that starts at the end of {@code history}. */
   PartitionBacklog(
@@ -106,21 +111,53 @@ final class PartitionBacklog {
     return true;
   }
 
+  /** Makes {@code offset} the committable offset for good. */
+  void freezeOffset(OffsetAndMetadata offset) {
+    checkedOffset = offset;
+    isOffsetFrozen = true;
+  }
+
+  /**
+   * Reports and forgets the deferred records that have expired. Unlike a new start, that keeps the
+   * position, which may be a whole retention ahead of them. Call it before {@link #checkLog}.
+   */
+  void removeExpiredGaps(
+      TopicPartition partition, TopicCatalog.LogState state, ExpiredRecords expiredRecords) {
+    if (!isSameLog(state) || !cursor.hasGaps() || state.startOffset() <= unreadOffset) {
+      return;
+    }
+    if (expiredRecords.isSkipEnabled()) {
+      expiredRecords.reportOffsets(partition, unreadOffset, state.startOffset());
+    } else {
+      freezeOffset(checkedOffset);
+      expiredRecords.reportOffsets(
+          partition, OffsetScope.parseNextOffset(checkedOffset), state.startOffset());
+    }
+    cursor.removeGapsBelow(state.startOffset());
+    unreadOffset = state.startOffset();
+  }
+
+  private boolean isSameLog(TopicCatalog.LogState state) {
+    return log != null && log.leaderEpoch() == state.leaderEpoch();
+  }
+
   /**
    * Returns false if the leader epoch has changed, or unread offsets have expired. Otherwise it
    * advances the committable offset. The {@code state} must be newer than the last poll.
    */
   boolean checkLog(TopicCatalog.LogState state) {
-    if (log == null
-        || log.leaderEpoch() != state.leaderEpoch()
-        || state.startOffset() > unreadOffset) {
+    if (!isSameLog(state) || state.startOffset() > unreadOffset) {
       return false;
     }
     unreadOffset = findReadEndOffset();
+    if (isOffsetFrozen) {
+      return true;
+    }
     long offset = unreadOffset;
     for (PendingBatch batch : batches) {
       offset = Math.min(offset, batch.getRecords().get(0).source().originalKafkaOffset());
     }
+    history.addLeaderEpoch(state.leaderEpoch(), offset);
     checkedOffset = scope.createOffset(offset, history);
     return true;
   }

@@ -141,6 +141,18 @@ final class PartitionCursor {
     }
   }
 
+  /** Forgets the skipped and evicted records below {@code offset}. */
+  void removeGapsBelow(long offset) {
+    gapsBySet.values().forEach(gaps -> gaps.removeOffsetsBelow(offset));
+    for (var offsetsBySet : List.of(evictedOffsetsBySet, stalledOffsetsBySet)) {
+      offsetsBySet.values().removeIf(offsets -> offsets.getMax() < offset);
+      offsetsBySet.replaceAll(
+          (setIndex, offsets) ->
+              LongStream.of(Math.max(offset, offsets.getMin()), offsets.getMax())
+                  .summaryStatistics());
+    }
+  }
+
   boolean hasGaps() {
     return !gapsBySet.isEmpty() || !evictedOffsetsBySet.isEmpty() || !stalledOffsetsBySet.isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.lumen.kafka;
 
+import io.lumen.client.LumenClient;
 import java.util.Map;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.json.JsonConverter;
@@ -12,9 +13,6 @@ final class ReadingConverter {
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
   static final String GENERATION_HEADER = "lumen-generation";
-
-  /** As Unix seconds this is in the year 5138, and as milliseconds in 1973. */
-  private static final long MIN_TIME_MILLIS = 100_000_000_000L;
 
   private final NumberExtractor sequences;
   private final @Nullable NumberExtractor times;
@@ -66,28 +64,43 @@ final class ReadingConverter {
     long heapBytes = HeapEstimator.estimateRecordBytes(record, payloadBytes);
     long sequence = sequences.extractNumber(record);
     Long generation = findGeneration(record);
-    return new PendingRecord(
-        record,
-        key,
-        generation != null,
-        generation == null ? 0 : generation,
-        sequence,
-        extractTime(record),
-        value,
-        heapBytes);
+    var converted =
+        new PendingRecord(
+            record,
+            key,
+            generation != null,
+            generation == null ? 0 : generation,
+            sequence,
+            extractTime(record),
+            value,
+            heapBytes);
+    checkTimestamp(converted);
+    return converted;
   }
 
-  /** Returns 0 for the time of arrival. The client checks the upper bound. */
+  /** By the present clock alone, a replay would store a record that was rejected before. */
+  private static void checkTimestamp(PendingRecord record) {
+    Long timestamp = record.source().timestamp();
+    if (timestamp != null) {
+      try {
+        LumenClient.checkClock(record.generation(), record.time(), timestamp);
+      } catch (IllegalArgumentException e) {
+        throw new DataException(
+            "With the record's Kafka timestamp as the clock, the " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** Returns 0 for the time of arrival. */
   private long extractTime(SinkRecord record) {
     if (times == null) {
       return 0;
     }
-    long time = times.extractNumber(record);
+    long time = times.extractUnixSeconds(record);
     if (time <= 0) {
-      throw new DataException(
-          "The time must be positive Unix seconds or milliseconds, but is " + time);
+      throw new DataException("The time must be at least 1 in Unix seconds, but is " + time);
     }
-    return time < MIN_TIME_MILLIS ? time : time / 1000;
+    return time;
   }
 
   /** Returns null if neither the header nor the field names a generation. */

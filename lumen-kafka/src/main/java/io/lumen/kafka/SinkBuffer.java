@@ -78,6 +78,10 @@ final class SinkBuffer {
     return blockedCountBySet[setIndex];
   }
 
+  boolean hasBlockedBatches() {
+    return Arrays.stream(blockedCountBySet).anyMatch(count -> count > 0);
+  }
+
   /** Notes that a stall of the replica set has ended. */
   void markRecovered(int ringPartition) {
     recoveredSets.set(setIndexes[ringPartition]);

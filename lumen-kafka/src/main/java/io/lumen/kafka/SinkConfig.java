@@ -23,6 +23,7 @@ final class SinkConfig extends AbstractConfig {
   static final String TIME_SOURCE = "lumen.time.source";
   static final String TIME_NAME = "lumen.time.name";
   static final String SKIP_EXPIRED = "lumen.skip.expired";
+  static final String SKIP_COMPACTED = "lumen.skip.compacted";
   static final String DELETE_ENABLED = "lumen.delete.enabled";
   static final String BUFFER_BYTES = "lumen.buffer.bytes";
   static final String DEAD_LETTER_TOPIC = "errors.deadletterqueue.topic.name";
@@ -102,6 +103,16 @@ final class SinkConfig extends AbstractConfig {
             Importance.MEDIUM,
             "Whether a task continues with a warning, instead of failing, if Kafka has deleted"
                 + " records that it had not committed.")
+        .define(
+            SKIP_COMPACTED,
+            ConfigDef.Type.BOOLEAN,
+            // Off, because nothing reports what compaction removes. Turn it on if each key's
+            // records are in version order, and no deletion waits beyond delete.retention.ms
+            // (journal/bugs/kafka/compaction-loses-readings.md).
+            false,
+            Importance.MEDIUM,
+            "Whether a task reads a compacted topic, and silently skips the records that"
+                + " compaction has removed.")
         .define(
             DELETE_ENABLED,
             ConfigDef.Type.BOOLEAN,

@@ -1,5 +1,6 @@
 package io.lumen.kafka;
 
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
@@ -49,6 +50,7 @@ final class SinkPipeline {
   private final DeadLetterQueue deadLetters;
   private final BatchWriter writer;
   private final ExpiredRecords expiredRecords;
+  private final CompactedTopics compactedTopics;
   private final AssignedPartitions partitions;
   private long nextRingRefreshNanos;
 
@@ -76,7 +78,9 @@ final class SinkPipeline {
     buffer = new SinkBuffer(config.getLong(SinkConfig.BUFFER_BYTES));
     converter = config.createReadingConverter();
     expiredRecords = new ExpiredRecords(config.getBoolean(SinkConfig.SKIP_EXPIRED), metrics);
-    partitions = new AssignedPartitions(context, consumer, catalog, expiredRecords, clock);
+    compactedTopics = new CompactedTopics(catalog, config.getBoolean(SinkConfig.SKIP_COMPACTED));
+    partitions =
+        new AssignedPartitions(context, consumer, catalog, expiredRecords, compactedTopics, clock);
     deadLetters = new DeadLetterQueue(reporter, clock);
     writer = new BatchWriter(client, deadLetters, metrics, clock, stallTimeout);
     nextRingRefreshNanos = clock.getAsLong();
@@ -114,10 +118,14 @@ final class SinkPipeline {
     }
     deadLetters.checkReports();
     prepareNextPoll();
-    // The buffer may have the last copy of expired records.
-    if (expiredRecords.mustFailTask() && buffer.getUsedBytes() == 0) {
-      throw expiredRecords.createFailure();
+    // The buffer may have the last copy of expired or compacted records.
+    if (mustFailTask() && buffer.getUsedBytes() == 0) {
+      throw requireNonNullElseGet(compactedTopics.findFailure(), expiredRecords::createFailure);
     }
+  }
+
+  private boolean mustFailTask() {
+    return expiredRecords.mustFailTask() || compactedTopics.findFailure() != null;
   }
 
   private void sendRuns(Collection<SinkRecord> records) {
@@ -226,9 +234,10 @@ final class SinkPipeline {
                   .planSeek(nowNanos, buffer.getFullSets())
                   .ifPresent(offset -> context.offset(partition, offset));
             });
+    // A task that must fail drains its buffer. Blocked batches can delay that without limit.
     boolean mustPause =
         !isStarted
-            || expiredRecords.mustFailTask()
+            || (mustFailTask() && !buffer.hasBlockedBatches())
             || buffer.getFullSets().cardinality() == buffer.getSetCount();
     // A partition that Connect assigned without a call of the task can have either pause state.
     if (mustPause != isPaused || partitions.hasPendingSeeks()) {

@@ -18,6 +18,9 @@ interface TopicCatalog {
   /** Returns the ID of each topic, which is {@link Uuid#ZERO_UUID} if it does not exist. */
   Map<String, Uuid> fetchTopicIds(Set<String> topics);
 
+  /** Returns those topics that exist and whose {@code cleanup.policy} includes {@code compact}. */
+  Set<String> fetchCompactedTopics(Set<String> topics);
+
   /** Returns the offsets of the connector's group; a partition without one maps to null. */
   Map<TopicPartition, OffsetAndMetadata> fetchCommittedOffsets(Set<TopicPartition> partitions);
 

@@ -20,6 +20,7 @@ final class FakeSinkClient implements SinkClient {
   boolean isConnected = true;
   boolean isUpgraded = true;
   long clusterId = 1;
+  long unixMillis = System.currentTimeMillis();
 
   FakeSinkClient(int setCount) {
     for (int index = 0; index < setCount; index++) {
@@ -58,7 +59,7 @@ final class FakeSinkClient implements SinkClient {
 
   @Override
   public boolean isWriteSupported(long generation, long writerTime) {
-    RecordLifeCycle.checkClock(generation, writerTime, System.currentTimeMillis());
+    RecordLifeCycle.checkClock(generation, writerTime, unixMillis);
     return isUpgraded || !Records.needsTrailer(generation, writerTime);
   }
 

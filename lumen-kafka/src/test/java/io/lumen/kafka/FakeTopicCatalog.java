@@ -10,6 +10,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 
 /** Brokers on which every topic has the same ID and the same earliest offset. */
 final class FakeTopicCatalog implements TopicCatalog {
@@ -18,6 +19,8 @@ final class FakeTopicCatalog implements TopicCatalog {
   long earliestOffset;
   int logStateRequestCount;
   boolean isAvailable = true;
+  boolean isCompacted;
+  boolean isDescribeConfigsAllowed = true;
   final Set<TopicPartition> leaderlessPartitions = new HashSet<>();
   int partitionCount = Integer.MAX_VALUE;
   private final FakeTaskContext context;
@@ -32,6 +35,14 @@ final class FakeTopicCatalog implements TopicCatalog {
       throw new TimeoutException("no broker answers");
     }
     return topics.stream().collect(toMap(topic -> topic, _ -> topicId));
+  }
+
+  @Override
+  public Set<String> fetchCompactedTopics(Set<String> topics) {
+    if (!isDescribeConfigsAllowed) {
+      throw new TopicAuthorizationException(topics);
+    }
+    return isCompacted ? topics : Set.of();
   }
 
   @Override
@@ -60,6 +71,10 @@ final class FakeTopicCatalog implements TopicCatalog {
 
   @Override
   public EpochEnd fetchEpochEnd(TopicPartition partition, int maxEpoch) {
-    return context.findEpochEnd(maxEpoch);
+    // Kafka removes the epochs that end at or before the log's start.
+    EpochEnd end = context.findEpochEnd(maxEpoch);
+    return earliestOffset > 0 && end.endOffset() <= earliestOffset
+        ? new EpochEnd(maxEpoch, earliestOffset)
+        : end;
   }
 }

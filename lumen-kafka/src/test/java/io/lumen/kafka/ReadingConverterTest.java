@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.lumen.client.Reading;
 import io.lumen.kafka.NumberExtractor.Source;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Timestamp;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
@@ -213,9 +215,59 @@ class ReadingConverterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1772366400", "1772366400999", "\"2026-03-01T13:00:00+01:00\""})
+  @ValueSource(strings = {"1677672000", "1677672000999", "\"2023-03-01T13:00:00+01:00\""})
   void readsATimeInSecondsMillisecondsOrIso8601(String time) {
-    assertThat(convertTime("field", "{\"time\":" + time + "}")).isEqualTo(1772366400);
+    assertThat(convertTime("field", "{\"time\":" + time + "}")).isEqualTo(1677672000);
+  }
+
+  @Test
+  void guessesTheUnitOnlyOfAPlainInteger() {
+    assertThat(convertTime("field", "{\"time\":21600}")).isEqualTo(21_600);
+    assertThat(convertTime("field", "{\"time\":\"1970-01-01T06:00:00Z\"}")).isEqualTo(21_600);
+    Schema schema = SchemaBuilder.struct().field("time", Timestamp.SCHEMA).build();
+    Struct struct = new Struct(schema).put("time", Date.from(Instant.ofEpochSecond(21_600)));
+    assertThat(convertTime("field", struct)).isEqualTo(21_600);
+    SinkRecord record = createRecord("a", "b", 21_600_000, TimestampType.CREATE_TIME);
+    assertThat(new NumberExtractor("time", Source.TIMESTAMP, "n").extractUnixSeconds(record))
+        .isEqualTo(21_600);
+  }
+
+  /** The present clock allows all four. */
+  @Test
+  void limitsTheGenerationAndTheTimeByTheRecordsTimestamp() {
+    long maxGeneration = TIMESTAMP_MILLIS + Duration.ofDays(1).toMillis();
+    long maxTime = TIMESTAMP_MILLIS / 1000 + 60;
+    assertThat(convertGeneration("{}", Map.of("lumen-generation", "" + maxGeneration)))
+        .isEqualTo(maxGeneration);
+    assertThat(convertTime("field", Map.of("time", maxTime))).isEqualTo(maxTime);
+
+    assertThatExceptionOfType(DataException.class)
+        .isThrownBy(
+            () -> convertGeneration("{}", Map.of("lumen-generation", "" + (maxGeneration + 1))))
+        .withMessageContainingAll("Kafka timestamp", "generation");
+    assertThatExceptionOfType(DataException.class)
+        .isThrownBy(() -> convertTime("field", Map.of("time", maxTime + 1)))
+        .withMessageContainingAll("Kafka timestamp", "60 s");
+  }
+
+  /** A {@link DataException} would make every record a dead letter. */
+  @Test
+  void brokersTimestampAsTheSourceFailsTheTask() {
+    SinkRecord record = createRecord("a", "b", TIMESTAMP_MILLIS, TimestampType.LOG_APPEND_TIME);
+    record.headers().addLong("n", 7);
+
+    assertThat(convertRecord(Source.HEADER, "n", record).sequence()).isEqualTo(7);
+    assertThatExceptionOfType(ConnectException.class)
+        .isThrownBy(() -> convertRecord(Source.TIMESTAMP, "n", record))
+        .isNotInstanceOf(DataException.class)
+        .withMessageContainingAll("lumen.sequence.source=timestamp", "LogAppendTime");
+  }
+
+  @Test
+  void readsAHeaderInAnyCaseButPrefersTheExactName() {
+    assertThat(convertGeneration("{}", Map.of("Lumen-Generation", "7"))).isEqualTo(7);
+    assertThat(convertGeneration("{}", Map.of("Lumen-Generation", "7", "lumen-generation", "8")))
+        .isEqualTo(8);
   }
 
   @Test
@@ -230,7 +282,7 @@ class ReadingConverterTest {
         .withMessageContaining("Unix seconds");
   }
 
-  private static long convertTime(String source, String value) {
+  private static long convertTime(String source, Object value) {
     var config =
         new SinkConfig(
             Map.of(
@@ -275,8 +327,12 @@ class ReadingConverterTest {
   }
 
   private static SinkRecord createRecord(Object key, Object value) {
+    return createRecord(key, value, TIMESTAMP_MILLIS, TimestampType.CREATE_TIME);
+  }
+
+  private static SinkRecord createRecord(
+      Object key, Object value, long timestamp, TimestampType timestampType) {
     Schema schema = value instanceof Struct struct ? struct.schema() : null;
-    return new SinkRecord(
-        "readings", 0, null, key, schema, value, 0, TIMESTAMP_MILLIS, TimestampType.CREATE_TIME);
+    return new SinkRecord("readings", 0, null, key, schema, value, 0, timestamp, timestampType);
   }
 }

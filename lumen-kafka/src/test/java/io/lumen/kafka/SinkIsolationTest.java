@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One topic partition has the keys of all replica sets, as with Kafka's default partitioner. */
 class SinkIsolationTest {
@@ -68,6 +69,7 @@ class SinkIsolationTest {
   /** The generation of the records of {@link #isNewKey}. */
   private long newKeyGeneration;
 
+  private boolean isSkipExpiredEnabled;
   private int duplicateCount;
   private int endOffset;
   private int position;
@@ -94,7 +96,13 @@ class SinkIsolationTest {
     catalog = new FakeTopicCatalog(context);
     var config =
         new SinkConfig(
-            Map.of(SinkConfig.SEEDS, "unused:1", SinkConfig.BUFFER_BYTES, "" + BUFFER_BYTES));
+            Map.of(
+                SinkConfig.SEEDS,
+                "unused:1",
+                SinkConfig.BUFFER_BYTES,
+                "" + BUFFER_BYTES,
+                SinkConfig.SKIP_EXPIRED,
+                "" + isSkipExpiredEnabled));
     pipeline =
         new SinkPipeline(
             config,
@@ -179,6 +187,34 @@ class SinkIsolationTest {
 
     assertThatThrownBy(this::assertCatchesUp)
         .hasMessageContaining("lastOffset=" + (endOffset / 2 - 1));
+  }
+
+  /** The task cannot fail yet, because its buffer has the last copy of some refused records. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuousExpiryOfRefusedKeysStopsNoOverwrite(boolean isSkipEnabled) {
+    isSkipExpiredEnabled = isSkipEnabled;
+    startPipeline();
+    Arrays.fill(healthBySet, Health.FULL);
+    runPolls(2_000, POLL_RECORDS / 2);
+
+    for (int segment = 0; segment < 10; segment++) {
+      catalog.earliestOffset += 5_000;
+      if (isSkipEnabled) {
+        finishedOffsets.set(0, (int) catalog.earliestOffset); // The operator has given them up.
+      }
+      runPolls(100, POLL_RECORDS / 2);
+    }
+
+    assertThat(findFirstUnfinishedOffset(offset -> !isNewKey(offset)))
+        .as("the overwrites are at most a second behind")
+        .isGreaterThan(endOffset - 1_000 / POLL_MILLIS * POLL_RECORDS / 2);
+    assertThat(pipeline.getMetrics().getExpiredTotal()).isBetween(1L, 50_000L);
+    if (isSkipEnabled) {
+      assertCatchesUp();
+    } else {
+      assertThatThrownBy(this::assertCatchesUp).hasMessageContaining("lastOffset=49999");
+    }
   }
 
   @Test

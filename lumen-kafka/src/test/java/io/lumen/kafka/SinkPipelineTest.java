@@ -286,6 +286,40 @@ class SinkPipelineTest {
   }
 
   @Test
+  void recordThatIsValidByItsTimestampWaitsForTheClockAndDelaysNoOther() {
+    pipeline.putRecords(List.of(createRecordAheadOfClock(Duration.ofHours(1)), createRecord(0, 1)));
+    takeWrites(0).forEach(write -> completeWrite(write, () -> SAVED));
+    advanceClock(2_000);
+    assertThat(finishedOffsets.getFirst().stream()).containsExactly(1);
+    assertThat(getCommittableOffset(0)).isZero();
+
+    client.unixMillis += Duration.ofHours(1).toMillis();
+    advanceClock(0);
+    advanceClock(2_000);
+    takeWrites(0).forEach(write -> completeWrite(write, () -> SAVED));
+    advanceClock(0);
+
+    assertThat(getCommittableOffset(0)).isEqualTo(2);
+    assertThat(pipeline.getMetrics())
+        .extracting("savedTotal", "invalidTotal")
+        .containsExactly(2L, 0L);
+  }
+
+  /** An open bug: this test fails once a replay rejects the record again. */
+  @Test
+  void replayStoresADeadLetterWhoseTimestampWasHoursAhead() {
+    SinkRecord record = createRecordAheadOfClock(Duration.ofHours(3));
+    pipeline.putRecords(List.of(record));
+    assertThat(finishedOffsets.getFirst().stream()).as("dead letters").containsExactly(0);
+
+    client.unixMillis += Duration.ofHours(3).toMillis();
+    startPipeline();
+    pipeline.putRecords(List.of(record));
+
+    assertThat(writes).hasSize(1);
+  }
+
+  @Test
   void recordThatNeedsTheUpgradeWaitsForItAndDelaysNoOther() {
     client.isUpgraded = false;
     pipeline.putRecords(
@@ -402,6 +436,13 @@ class SinkPipelineTest {
     SinkRecord record = createRecord(0, 1);
     record.headers().addLong("lumen-generation", generation);
     return record;
+  }
+
+  /** Returns a record with the highest generation that its timestamp allows. */
+  private SinkRecord createRecordAheadOfClock(Duration lead) {
+    long timestamp = client.unixMillis + lead.toMillis();
+    SinkRecord record = createRecordOfGeneration(timestamp + Duration.ofDays(1).toMillis());
+    return record.newRecord("raw", 0, null, record.key(), null, record.value(), timestamp);
   }
 
   private void advanceClock(int millis) {

@@ -83,7 +83,7 @@ class SinkRebalanceTest {
   @Test
   void consumesAndCommitsNothingUntilTheBrokersSupplyTheStartOffset() {
     catalog.isAvailable = false;
-    catalog.earliestOffset = 7;
+    catalog.committedOffsets.put(FIRST, new OffsetAndMetadata(7));
     pollNothing();
     assertThat(context.pausedPartitions).containsExactly(FIRST);
 
@@ -250,10 +250,11 @@ class SinkRebalanceTest {
 
     context.epochsByOffset.tailMap(100L).clear();
     context.startEpoch(200);
-    catalog.earliestOffset = 7;
     startPipeline();
+    assertSeeksTo(0);
 
-    assertSeeksTo(7);
+    catalog.earliestOffset = 7;
+    assertStartFails("firstOffset=0, lastOffset=6");
   }
 
   /** Kafka replaces an epoch without records, as between a broker's restart and its reelection. */
@@ -388,6 +389,7 @@ class SinkRebalanceTest {
   void restartedTaskReadsATruncatedLogAgainIfEveryRecordWasFiltered() {
     context.startEpoch(0);
     catalog.earliestOffset = 7;
+    catalog.committedOffsets.put(FIRST, new OffsetAndMetadata(7));
     pollNothing();
     pollNothing();
     commitFilteredRecords(FIRST, 350);
@@ -442,9 +444,110 @@ class SinkRebalanceTest {
       assertThat(commitOffset(FIRST, 200).get(FIRST).offset()).isEqualTo(150);
     }
 
-    catalog.committedOffsets.clear();
+    catalog.committedOffsets.put(FIRST, new OffsetAndMetadata(200));
     startPipeline();
     assertSeeksTo(200);
+  }
+
+  @Test
+  void expiryOfTheGroupsOffsetsHidesNoExpiredRecord() {
+    storeTwoEpochs();
+    catalog.committedOffsets.clear();
+    catalog.earliestOffset = 200;
+
+    assertStartFails("firstOffset=0, lastOffset=199");
+  }
+
+  @Test
+  void recordsThatExpireBeforeTheFirstConnectionFailTheTask() {
+    client.isConnected = false;
+    pollNothing();
+    catalog.earliestOffset = 100;
+
+    client.isConnected = true;
+
+    assertThatThrownBy(this::pollNothing).hasMessageContaining("firstOffset=0, lastOffset=99");
+  }
+
+  /** Kafka's epoch cache begins at the log's start, so it hides an earlier divergence. */
+  @ParameterizedTest
+  @CsvSource({"149, 110", "149, 120", "99, 110", "99, 120"})
+  void expiryOfTheRecordsOfAnUncleanElectionFailsTheTask(long lastOffset, long epochStartOffset) {
+    context.startEpoch(0);
+    pollNothing();
+    storeRecord(FIRST, lastOffset);
+    commitFilteredRecords(FIRST, 150);
+
+    context.startEpoch(epochStartOffset);
+    catalog.earliestOffset = 120;
+
+    assertStartFails("lastOffset=119");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void expiryOfFilteredRecordsAfterCleanElectionsIsNoLoss(int electionCount) {
+    storeTwoEpochs();
+    electLeader(150);
+    commitFilteredRecords(FIRST, 200);
+    for (int index = 0; index < electionCount; index++) {
+      electLeader(200);
+      commitOffset(FIRST, 200);
+    }
+    catalog.earliestOffset = 170;
+
+    startPipeline();
+
+    assertSeeksTo(170);
+  }
+
+  /** Connect would add the last seek of the revoked partition to any other offset. */
+  @Test
+  void stoppingTaskCommitsNothingIfItIsAskedForARevokedPartition() {
+    context.assignment.add(SECOND);
+    pollNothing();
+    pipeline.resetPartitions(List.of(SECOND));
+    context.assignment.remove(SECOND);
+    pollNothing();
+    storeRecord(FIRST, 0);
+
+    var consumedOffsets =
+        Map.of(FIRST, new OffsetAndMetadata(1), SECOND, new OffsetAndMetadata(500));
+    assertThat(pipeline.getCommittableOffsets(consumedOffsets)).isEmpty();
+    assertThat(commitOffset(FIRST, 1).get(FIRST).offset()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, cleanup.policy=delete", "false, DescribeConfigs"})
+  void topicThatMayBeCompactedFailsTheStartUnlessTheSettingAcceptsIt(
+      boolean isDescribeConfigsAllowed, String expectedRemedy) {
+    catalog.isCompacted = true;
+    catalog.isDescribeConfigsAllowed = isDescribeConfigsAllowed;
+    assertThatThrownBy(this::pollNothing)
+        .hasMessageContainingAll("readings", expectedRemedy, "lumen.skip.compacted=true");
+
+    settings.put(SinkConfig.SKIP_COMPACTED, "true");
+    startPipeline();
+    pollNothing();
+    storeRecord(FIRST, 5);
+
+    assertThat(commitOffset(FIRST, 6).get(FIRST).offset()).isEqualTo(6);
+  }
+
+  @Test
+  void runningTaskStoresItsBufferedRecordsAndThenFailsIfTheTopicBecomesCompacted() {
+    pollNothing();
+    catalog.isCompacted = true;
+    pollRecord(FIRST, 5);
+
+    assertThat(commitOffset(FIRST, 6)).isEmpty();
+    pollNothing();
+    assertThat(context.pausedPartitions).containsExactly(FIRST);
+
+    client.writes.removeLast().outcomes().complete(List.of(Outcome.SAVED));
+    assertThatThrownBy(this::pollNothing).hasMessageContaining("cleanup.policy");
+    catalog.isCompacted = false;
+    assertThat(commitOffset(FIRST, 6)).isEmpty();
   }
 
   @Test
@@ -522,29 +625,29 @@ class SinkRebalanceTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void missingOrOperatorsOffsetOnAnOldTopicIsNoLoss(boolean hasOffset, boolean hasLeader) {
+  void missingOrOperatorsOffsetBelowTheLogStartFailsTheTask(boolean hasOffset, boolean hasLeader) {
     catalog.earliestOffset = 7;
     if (hasOffset) {
       catalog.committedOffsets.put(FIRST, new OffsetAndMetadata(0));
     }
     if (!hasLeader) {
       catalog.leaderlessPartitions.add(FIRST);
+      pollNothing();
+      commitOffset(FIRST, 7);
+      catalog.leaderlessPartitions.clear();
+      commitOffset(FIRST, 7);
     }
-    pollNothing();
-    commitOffset(FIRST, 7);
 
-    catalog.leaderlessPartitions.clear();
-    commitOffset(FIRST, 7);
-
-    assertSeeksTo(7);
-    assertThat(pipeline.getMetrics().getExpiredTotal()).isZero();
+    assertThatThrownBy(this::pollNothing)
+        .hasMessageContainingAll("firstOffset=0, lastOffset=6", "--to-earliest");
+    assertThat(commitOffset(FIRST, 7).get(FIRST).offset()).isZero();
   }
 
   @Test
   void partitionThatARecreatedTopicLacksStopsNoOther() {
     context.assignment.add(SECOND);
     catalog.partitionCount = 1;
-    catalog.earliestOffset = 7;
+    catalog.committedOffsets.put(FIRST, new OffsetAndMetadata(7));
 
     pollNothing();
 
@@ -577,6 +680,11 @@ class SinkRebalanceTest {
     context.positions.put(partition, endOffset);
     pollNothing();
     assertThat(commitOffset(partition, endOffset).get(partition).offset()).isEqualTo(endOffset);
+  }
+
+  private void assertStartFails(String expectedMessage) {
+    startPipeline();
+    assertThatThrownBy(this::pollNothing).hasMessageContaining(expectedMessage);
   }
 
   private void assertSeeksTo(long expectedOffset) {

@@ -104,7 +104,12 @@ public final class KafkaBroker implements AutoCloseable {
 
   /** Creates a topic, and waits until all its partitions answer. */
   public void createTopic(String topic, int partitionCount) {
-    join(admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1))).all());
+    createTopic(topic, partitionCount, Map.of());
+  }
+
+  public void createTopic(String topic, int partitionCount, Map<String, String> settings) {
+    var newTopic = new NewTopic(topic, partitionCount, (short) 1).configs(settings);
+    join(admin.createTopics(List.of(newTopic)).all());
     await()
         .atMost(LocalCluster.DEFAULT_TIMEOUT)
         .ignoreExceptions()

@@ -11,6 +11,7 @@ import io.lumen.client.Reading;
 import io.lumen.cluster.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -252,9 +253,35 @@ class KafkaSinkIT extends KafkaTestBase {
   }
 
   @Test
-  void expiryBeforeANewConnectorOrOfMarkersAndAbortedRecordsIsNoLoss() throws Exception {
+  void compactedTopicFailsTheTaskWithoutCommitting() throws Exception {
+    broker.createTopic("compacted", 1, Map.of("cleanup.policy", "delete,compact"));
+    sendReadings("compacted", "compacted");
+
+    startConnector("compacted", readManualSettings("write.token"));
+
+    waitForFailure("compacted", "cleanup.policy");
+    assertThat(broker.fetchCommittedOffsets("compacted")).isEmpty();
+  }
+
+  @Test
+  void deadLetterTopicTakesARecordWithAFutureTimestamp() throws Exception {
+    broker.createTopic("ahead", 1, Map.of("message.timestamp.after.max.ms", "" + Long.MAX_VALUE));
+    long timestamp = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    sendRecords(List.of(new ProducerRecord<>("ahead", null, timestamp, "ahead", new byte[1])));
+    Map<String, String> settings = readManualSettings("write.token");
+    settings.put("errors.deadletterqueue.topic.name", "ahead-rejected");
+
+    startConnector("ahead", settings);
+
+    waitUntilCaughtUp("ahead");
+    assertThat(broker.fetchEndOffsets("ahead-rejected").values()).containsExactly(1L);
+  }
+
+  @Test
+  void expiryBeforeAnOperatorsOffsetOrOfMarkersAndAbortedRecordsIsNoLoss() throws Exception {
     createTopic("markers", createRecord("before-connector", 1, "value"));
     broker.deleteRecords("markers");
+    broker.setCommittedOffset("markers", new TopicPartition("markers", 0), 1);
     startConnector("markers", readManualSettings("write.token"));
     try (var producer = broker.createProducer(Map.of("transactional.id", "markers"))) {
       producer.initTransactions();

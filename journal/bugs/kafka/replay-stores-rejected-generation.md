@@ -1,0 +1,20 @@
+# A replay stored a rejected record, which blocked its meter
+
+Status: fixed, unless the record's timestamp is over 2 hours ahead.
+
+**Found by** an independent tester (a model), on 0.4.0. A generation of a day and 8 s ahead became a dead letter. After a crash, the replay stored it. That erased the meter's reading, and later ones were dropped as stale.
+
+**Cause.** The generation and the time were compared with the present clock, so a record's validity changed between deliveries.
+
+**Fix.** `ReadingConverter` compares both with the record's Kafka timestamp. That alone is not enough, because a producer sets the timestamp: a record can be valid by it, and ahead of the clock.
+Such a record now waits, like a refused new key, if the clock will allow it within 2 hours. Kafka 4 by default accepts timestamps up to 1 hour ahead.
+
+**Still open.** A record that is further ahead is a dead letter, and a replay after its time stores it. By then it equals, byte for byte, a valid record that was produced later,
+so only a stored list of rejections could tell them apart. Waiting without limit was rejected: one timestamp of 2090 would stop its partition's offset for good, and a wrong generation would always be stored.
+
+**Cost.** A generation over a day after its record's timestamp, or a time over a minute after it, is now a dead letter even if the clock has passed it. A waiting record delays its partition's offset.
+
+**Tests.** `ReadingConverterTest.limitsTheGenerationAndTheTimeByTheRecordsTimestamp`, `SinkPipelineTest.recordThatIsValidByItsTimestampWaitsForTheClockAndDelaysNoOther`, and `SinkDeliveryModelTest`:
+no record is both stored and a dead letter. `SinkPipelineTest.replayStoresADeadLetterWhoseTimestampWasHoursAhead` shows the open case.
+
+**What failed.** The first build called `Generations` directly. Every unit test passed, but the plugin's shaded client relocates that class, so each real task failed. It now calls `LumenClient.checkClock`.
