@@ -14,7 +14,7 @@ final class TimeCells {
 
   /** Saves the cost of an exception for each row of a column with local times. */
   private static final Pattern OFFSET_SUFFIX =
-      Pattern.compile("[^:]*+:[0-9:.]*+([Zz]|[+-][0-9:]+)");
+      Pattern.compile("[^:]*+:[0-9:.]*+ ?([Zz]|[+-][0-9:]+)");
 
   private TimeCells() {}
 
@@ -46,7 +46,7 @@ final class TimeCells {
       return -1;
     }
     try {
-      return OffsetDateTime.parse(text.replace(' ', 'T')).toEpochSecond();
+      return OffsetDateTime.parse(text, TimeFormat.ISO_FORMATTER).toEpochSecond();
     } catch (DateTimeParseException e) {
       return -1;
     }

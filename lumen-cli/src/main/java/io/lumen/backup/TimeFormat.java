@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a date and time as a sequence in Unix milliseconds. */
 public final class TimeFormat implements SequenceFormat {
   private static final String ISO_NAME = "iso";
+  static final DateTimeFormatter ISO_FORMATTER = createFormatter(ISO_NAME);
 
   /** The zone database has these as regions, which apply daylight saving time in summer. */
   private static final Set<String> ABBREVIATED_REGIONS = Set.of("CET", "EET", "MET", "WET");
@@ -50,6 +51,10 @@ public final class TimeFormat implements SequenceFormat {
     this.clock = clock;
     this.pattern = pattern;
     this.defaultZone = defaultZone;
+    formatter = createFormatter(pattern);
+  }
+
+  private static DateTimeFormatter createFormatter(String pattern) {
     var builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     if (pattern.equalsIgnoreCase(ISO_NAME)) {
       builder
@@ -61,7 +66,7 @@ public final class TimeFormat implements SequenceFormat {
     } else {
       builder.appendPattern(pattern);
     }
-    formatter = builder.toFormatter(Locale.ENGLISH);
+    return builder.toFormatter(Locale.ENGLISH);
   }
 
   @Override

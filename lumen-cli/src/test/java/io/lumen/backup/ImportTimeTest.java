@@ -168,6 +168,7 @@ class ImportTimeTest {
       strings = {
         "key,sequence,value,Time\nk,1,v,1767225600\n",
         "key,sequence,value,time\nk,1,v,2026-01-01T01:00+01:00\n",
+        "key,sequence,value,time\nk,1,v,2026-01-01T01:00:00+0100\n",
         "key,sequence,value,time\nk,1,v,2026-01-01 00:00:00Z\n",
         "{\"key\":\"k\",\"sequence\":1,\"value\":\"v\",\"time\":1767225600}\n"
       })
