@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** an independent tester (a model). One machine, whose clock was a year ahead, ran a node and a writer. That home stored the generation, and repair spread it.
+**Found by** two independent testers (models); the other report was [`fast-clock-home-blocks-meter`](../versions/fast-clock-home-blocks-meter.md). One machine, whose clock was a year ahead, ran a node and a writer. That home stored the generation, and repair spread it.
 The key was blocked for a year, and `import` rejected the whole export for that row.
 
 **Cause.** A home's co-replicas could only raise its clock, because their clocks [were stale](../gateways/slow-clock-gateway-rejects-readings.md).

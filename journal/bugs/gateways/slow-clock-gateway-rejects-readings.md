@@ -7,7 +7,7 @@ A reviewer (a model) found that co-replicas' clocks were learned only in handsha
 
 **Cause.** The [earlier fix](../versions/home-with-a-slow-clock-refuses-swaps.md) covered only the homes.
 
-**Fix.** A node's router takes its limit from `PeerClocks`. If that knows only one other rack, a time that either clock accepts is not invalid, and the homes refuse it for now.
+**Fix.** A node's router takes its limit from `PeerClocks`. If that knows only one other rack, a time that either clock accepts is not invalid.
 Each reply to a path check has the clock, in 8 appended bytes that release 0.4.0 ignores, so it needs neither a feature level nor a timer.
 Clocks count by rack, as the median of its co-replicas, because a rack may share a wrong time source.
 

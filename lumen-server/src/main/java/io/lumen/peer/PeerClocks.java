@@ -24,6 +24,9 @@ public final class PeerClocks {
   /** Exceeds the transit time of a stated clock, which a link's request timeout bounds. */
   private static final long MAX_LEAD_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
+  /** Of only two clocks, either may be wrong. The later one counts up to this lead. */
+  private static final long MAX_UNCONFIRMED_LEAD_MILLIS = TimeUnit.DAYS.toMillis(1);
+
   private final Scheduler scheduler;
 
   /**
@@ -68,16 +71,18 @@ public final class PeerClocks {
     return rackOffsetsMillis.size() < 2 ? scheduler.getUnixMillis() : getGatewayUnixMillis();
   }
 
-  /**
-   * Returns the clock by which a home limits times and generations: that of arrivals, unless it is
-   * far ahead of all other racks.
-   */
+  /** Returns the clock by which a home limits times and generations. */
   public long getUnixMillis() {
-    return rackOffsetsMillis.isEmpty()
-        ? scheduler.getUnixMillis()
-        : Math.min(
-            getArrivalUnixMillis(),
-            rackOffsetsMillis.getFirst() + getMonotonicMillis() + MAX_LEAD_MILLIS);
+    long ownMillis = scheduler.getUnixMillis();
+    if (rackOffsetsMillis.isEmpty()) {
+      return ownMillis;
+    }
+    long highestMillis = rackOffsetsMillis.getFirst() + getMonotonicMillis();
+    long limitMillis =
+        rackOffsetsMillis.size() == 1
+            ? Math.min(ownMillis, highestMillis) + MAX_UNCONFIRMED_LEAD_MILLIS
+            : highestMillis + MAX_LEAD_MILLIS;
+    return Math.min(getGatewayUnixMillis(), limitMillis);
   }
 
   /**

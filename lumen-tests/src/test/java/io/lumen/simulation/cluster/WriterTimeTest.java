@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write's own time takes the place of its receive time, on every copy. */
 class WriterTimeTest extends RawRecordFixture {
@@ -105,14 +106,38 @@ class WriterTimeTest extends RawRecordFixture {
         .hasMessageContaining("at most 60 s ahead");
   }
 
-  /** Its home cannot tell which clock is right, and so refuses the write for now. */
-  @Test
-  void gatewayThatKnowsOnlyOneOtherClockDoesNotCallItsTimeInvalid() {
+  /** Leaves node 0 with only the clock of node 1. */
+  private void restartBesideADeadHome(int wrongNodeIndex, long clockOffsetHours) {
     getNode(2).kill();
     getNode(0).kill();
     getNode(0).start();
-    getNode(0).setClockOffsetMillis(-TimeUnit.HOURS.toMillis(1));
+    getNode(wrongNodeIndex).setClockOffsetMillis(TimeUnit.HOURS.toMillis(clockOffsetHours));
     runForSeconds(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, -1", "1, -1", "0, 9000", "1, 9000"})
+  void twoHomesOfWhichOneHasAWrongClockTakeThePresentTime(int wrongNodeIndex, long offsetHours) {
+    restartBesideADeadHome(wrongNodeIndex, offsetHours);
+
+    assertThat(writeThroughGateway(createReading(1000 * startSeconds, 0, "a")))
+        .containsExactly(SAVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void twoHomesRefuseTheTimeOfOneClockThatIsFarAhead(int wrongNodeIndex) {
+    restartBesideADeadHome(wrongNodeIndex, 9000);
+
+    assertThat(writeThroughGateway(createReading(0, 3600 * 9000, "a")))
+        .containsAnyOf(OVERLOADED, TIMEOUT);
+    assertThat(inspectRecord(getNode(0), KEY).getVersion(0)).isEqualTo(KeyVersion.NEVER_WRITTEN);
+  }
+
+  /** To node 0, this looks like a clock of node 1 that is far ahead. */
+  @Test
+  void gatewayThatKnowsOnlyOneOtherClockDoesNotCallItsTimeInvalid() {
+    restartBesideADeadHome(0, -9000);
 
     assertThat(writeThroughGateway(createReading(0, 0, "a"))).containsAnyOf(OVERLOADED, TIMEOUT);
   }
