@@ -76,6 +76,13 @@ public final class ByteSink {
     size = Objects.checkIndex(newSize, size + 1);
   }
 
+  /** Reduces the capacity to at most twice the size. No view of the sink may be in use. */
+  public void trimCapacity() {
+    if (buffer.capacity() > 2L * size) {
+      replaceBuffer(allocate(size).put(0, buffer, 0, size));
+    }
+  }
+
   /** Clears the sink and gives up its memory, which a pooled sink returns to {@link BufferPool}. */
   public void release() {
     size = 0;

@@ -51,7 +51,7 @@ final class PageSource {
       call.reply(Status.OVERLOADED);
     } else {
       ByteSink page = readPage(request).encode();
-      context.committer.runWhenFlushed(page.getSize(), () -> call.reply(page.toBuffer()));
+      context.committer.runWhenFlushed(page, () -> call.reply(page.toBuffer()));
     }
   }
 

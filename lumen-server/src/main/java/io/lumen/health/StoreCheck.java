@@ -77,7 +77,9 @@ final class StoreCheck {
 
   private void checkCapacity() {
     if (store.pollRefusedRecovery()) {
-      reserveSlot.setProblem(Problem.RECOVERY_RESERVE_FULL, "diskBytes=" + store.getDiskBytes());
+      reserveSlot.setProblem(
+          Problem.RECOVERY_RESERVE_FULL,
+          "memoryBytes=%d, diskBytes=%d".formatted(store.getMemoryBytes(), store.getDiskBytes()));
     } else {
       reserveSlot.clearProblem();
     }

@@ -73,8 +73,8 @@ public enum Problem {
       "restart it; if the problem remains, stop it, save its writes with export --directory and import, and start it with an empty directory"),
   RECOVERY_RESERVE_FULL(
       Effect.REFUSES_NEW_KEYS,
-      "its full disk refuses records that it lacks, so their reads need both other homes",
-      "free space on the volume or enlarge it, and start or replace any co-replica that is down");
+      "its full disk or memory refuses records that it lacks, so their reads need both other homes",
+      "give it more disk space or memory, and start or replace any co-replica that is down");
 
   /** What a problem does to its node. Every effect but {@link #WARNING} makes it not ready. */
   public enum Effect {

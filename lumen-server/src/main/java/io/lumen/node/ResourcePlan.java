@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.lumen.gateway.GatewayLimits;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.RouterConfig;
+import io.lumen.storage.MemoryQuotas;
 import io.lumen.storage.StorageConfig;
 import io.lumen.transport.DescriptorBudget;
 import java.lang.management.ManagementFactory;
@@ -114,8 +115,17 @@ public final class ResourcePlan {
         requestedTableBytes > 0
             ? requestedTableBytes
             : Math.max(MIN_TABLE_BYTES, Math.min(remainingBytes, maxTableBytes));
+    var quotas =
+        new MemoryQuotas(
+            Math.max(0, Math.min(remainingBytes, memoryBytes / 4 * 3) - tableBytes),
+            heapBytes / 2,
+            computeShare(heapBytes, 8, MemoryQuotas.MAX.waitingHeapBytes()));
     storage =
-        profile.storage.withMemoryLimitBytes(tableBytes).withCommitBufferBytes(commitBufferBytes);
+        profile
+            .storage
+            .withMemoryLimitBytes(tableBytes)
+            .withCommitBufferBytes(commitBufferBytes)
+            .withQuotas(quotas);
   }
 
   /**
@@ -142,7 +152,10 @@ public final class ResourcePlan {
         + LINK_COUNT * router.maxQueuedBytes();
   }
 
-  /** For page tables, and for the peer port's socket buffers, which credit bounds. */
+  /**
+   * For page tables, for the peer port's socket buffers, which credit bounds, and for the 1/32 by
+   * which a recovery may exceed the table's limit without spare memory.
+   */
   private long getReserveBytes() {
     return memoryBytes / 64;
   }

@@ -497,7 +497,7 @@ public final class CatchUp {
     /** A copy must create a third replica, and a catch-up first uses the recovery reserve. */
     @Override
     public @Nullable Link findThirdHome(long sourceDiskId) {
-      if (isCopy || pulls.size() < sources.size() || !context.store.isDiskFull()) {
+      if (isCopy || pulls.size() < sources.size() || !context.store.mayRefuseRecovery()) {
         return null;
       }
       return pulls.stream()

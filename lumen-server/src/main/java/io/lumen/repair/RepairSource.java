@@ -147,7 +147,7 @@ public final class RepairSource {
     long commit = partitions.stream().mapToLong(context.store::getLastDeleteCommit).max().orElse(0);
     var reply = new ByteSink().putLong(commit).putBytes(partitions.toByteArray());
     // After a crash, another delete could get the number of a commit that was not durable.
-    context.committer.runWhenDurable(commit, reply.getSize(), () -> call.reply(reply.toBuffer()));
+    context.committer.runWhenDurable(commit, reply, () -> call.reply(reply.toBuffer()));
   }
 
   /**
@@ -356,7 +356,7 @@ public final class RepairSource {
   private void replyWhenFlushed(Call call, ByteSink reply, Runnable sendListener) {
     context.statistics.repairBytesSent += Frame.HEADER_BYTES + reply.getSize();
     context.committer.runWhenFlushed(
-        reply.getSize(),
+        reply,
         () -> {
           sendListener.run();
           call.reply(reply.toBuffer());

@@ -134,13 +134,15 @@ public final class ChangeLister {
     private void sendReply() {
       boolean isFull = 2 * visitedCount > request.maxCount() || 2 * visitedBytes > MAX_RECORD_BYTES;
       sink.getBuffer().putLong(0, end).put(IS_FULL_OFFSET, (byte) (isFull ? 1 : 0));
-      context.committer.runWhenDurable(
-          requiredCommit,
-          sink.getSize(),
-          () -> {
-            call.replyPaced(Status.OK, sink.toBuffer());
-            sink.release();
-          });
+      context.committer.runWhenDurable(requiredCommit, sink, createSender(call, sink));
+    }
+
+    /** Is static, so that a waiting reply does not retain its request and its pattern. */
+    private static Runnable createSender(Call call, ByteSink body) {
+      return () -> {
+        call.replyPaced(Status.OK, body.toBuffer());
+        body.release();
+      };
     }
 
     private void appendEntry(ChangePage page, int index) {

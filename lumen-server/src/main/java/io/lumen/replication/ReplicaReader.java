@@ -106,7 +106,7 @@ public final class ReplicaReader {
     heldBytes += held.getSize();
     context.committer.runWhenDurable(
         commit,
-        held.getSize(),
+        held,
         () -> {
           heldBytes -= held.getSize();
           call.replyPaced(Status.OK, held.toBuffer());

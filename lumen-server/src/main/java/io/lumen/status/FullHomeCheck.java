@@ -106,7 +106,7 @@ final class FullHomeCheck {
       case RUNNING -> "it is full, and still fetching the records that it lacks";
       case FAILED -> "it is full, and cannot fetch the records that it lacks from a stopping home";
       case DISK_FULL ->
-          "its disk has no space for records that a stopping home holds, so their overwrites would fail; free space on it first";
+          "its memory or its disk has no space for records that a stopping home holds, so their overwrites would fail; give it more first";
       case COMPLETE -> aloneRefusesLargerValues(fullHome) ? describeLargerValues(fullHome) : null;
     };
   }

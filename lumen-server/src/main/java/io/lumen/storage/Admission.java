@@ -27,18 +27,22 @@ public final class Admission {
     /** Background repair. */
     REPAIR(63, 63, 32),
     /**
-     * The repair of stored keys whose values may be deleted. They may grow as in {@link #RECOVERY}.
+     * The repair of stored keys whose values may be deleted. They may grow even after {@link
+     * #RECOVERY} has filled the table.
      */
-    ERASURE(0, UNLIMITED_SHARES, 32),
+    ERASURE(0, 66, 32),
     /** The copy of a ring change. A replacement must be able to hold what repair has filled. */
     COPY(64, 64, 32),
     /**
      * The catch-up after a restart, or a read's write-back. The table takes it beyond its limit,
-     * and the log in its recovery reserve. What another home has admitted bounds it.
+     * and the log in its recovery reserve.
      */
-    RECOVERY(UNLIMITED_SHARES, UNLIMITED_SHARES, 64);
+    RECOVERY(65, 65, 64);
 
-    /** The memory up to which keys are added, in 64ths of the memory limit. */
+    /**
+     * The memory up to which keys are added, in 64ths of the memory limit. More than 64 also get
+     * {@link MemoryQuotas#spareBytes}.
+     */
     private final int newKeyShares;
 
     /** The memory up to which stored keys grow, in 64ths of the memory limit. */
@@ -86,7 +90,6 @@ public final class Admission {
   }
 
   private static final int SHARE_COUNT = 64;
-  private static final int UNLIMITED_SHARES = Integer.MAX_VALUE;
 
   /** An upper estimate of the index memory that one more key takes on average. */
   private static final int INDEX_BYTES_PER_KEY = 64;
@@ -99,6 +102,7 @@ public final class Admission {
   private final TableCompactor compactor;
   private final CommitLog log;
   private final long memoryLimitBytes;
+  private final long spareMemoryBytes;
   private final long commitBufferBytes;
 
   /** The indexes of the refused records of the latest batch. */
@@ -113,14 +117,14 @@ public final class Admission {
       SlabAllocator allocator,
       TableCompactor compactor,
       CommitLog log,
-      long memoryLimitBytes,
-      int commitBufferBytes) {
+      StorageConfig config) {
     this.table = table;
     this.allocator = allocator;
     this.compactor = compactor;
     this.log = log;
-    this.memoryLimitBytes = memoryLimitBytes;
-    this.commitBufferBytes = commitBufferBytes;
+    memoryLimitBytes = config.memoryLimitBytes();
+    spareMemoryBytes = config.quotas().spareBytes();
+    commitBufferBytes = config.commitBufferBytes();
   }
 
   /** Judges a batch. It looks up keys only if the batch might not fit as all new keys. */
@@ -214,10 +218,21 @@ public final class Admission {
     return isTableFull() || lacksDiskSpaceForNewKeys();
   }
 
-  /** Returns whether {@link Purpose#RECOVERY} got {@code FULL} since a call found disk space. */
+  /** Returns whether {@link Purpose#RECOVERY} got {@code FULL} since a call found capacity. */
   boolean pollRefusedRecovery() {
-    hasRefusedRecovery = hasRefusedRecovery && lacksDiskSpaceForNewKeys();
+    hasRefusedRecovery =
+        hasRefusedRecovery && (lacksDiskSpaceForNewKeys() || lacksRecoveryMemory());
     return hasRefusedRecovery;
+  }
+
+  /** Returns whether {@link Purpose#RECOVERY} can get {@code FULL} for one more record. */
+  boolean mayRefuseRecovery() {
+    return log.isDiskFull() || lacksRecoveryMemory();
+  }
+
+  private boolean lacksRecoveryMemory() {
+    return isTableFull()
+        && getTableAllowanceBytes(Purpose.RECOVERY.newKeyShares) < MAX_GROWTH_BYTES;
   }
 
   private boolean lacksDiskSpaceForNewKeys() {
@@ -316,9 +331,8 @@ public final class Admission {
   }
 
   private long getTableAllowanceBytes(int shares) {
-    return shares == UNLIMITED_SHARES
-        ? Long.MAX_VALUE
-        : memoryLimitBytes * shares / SHARE_COUNT - allocator.getMemoryBytes();
+    long spareBytes = shares > SHARE_COUNT ? spareMemoryBytes : 0;
+    return memoryLimitBytes * shares / SHARE_COUNT + spareBytes - allocator.getMemoryBytes();
   }
 
   private long getDiskAllowanceBytes(Purpose purpose) {

@@ -86,6 +86,18 @@ public final class KeySpaces {
   }
 
   /**
+   * Returns how many spaces with the live keys the heap can keep. The rest of its quota is for
+   * conflict spaces and for the growth of the live keys.
+   */
+  public long computeMaxCopyCount() {
+    return getHeapQuotaBytes() / 4 * 3 / tables.getLiveTable().estimateHeapBytes();
+  }
+
+  private long getHeapQuotaBytes() {
+    return log.getEffectiveConfig().quotas().spaceHeapBytes();
+  }
+
+  /**
    * Returns whether the spaces may grow by records of this size, now or after an allocation.
    *
    * @param isRingChange whether they are a new home's copy, which may fill the memory limit
@@ -95,10 +107,12 @@ public final class KeySpaces {
         && (!log.isDiskFull() || log.getGrowthAllowanceBytes(Purpose.WRITE) >= recordBytes);
   }
 
-  /** As {@link #hasCapacity}, for the memory alone. */
+  /** As {@link #hasCapacity}, for the table's memory and the heap alone. */
   public boolean hasMemory(int recordBytes, boolean isRingChange) {
+    double fraction = isRingChange ? 1 : MAX_MEMORY_FRACTION;
     return allocator.getAllocatedBytes() + tables.getBacklog().getRecordBytes() + 2L * recordBytes
-        <= (isRingChange ? memoryLimitBytes : getMaxMemoryBytes());
+            <= memoryLimitBytes * fraction
+        && tables.estimateSpaceHeapBytes() <= getHeapQuotaBytes() * fraction;
   }
 
   /**

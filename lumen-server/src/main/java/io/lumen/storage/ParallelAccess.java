@@ -35,12 +35,14 @@ public final class ParallelAccess {
   private final CommitLog log;
   private final RecordApplier applier;
   private final Admission admission;
+  private final DisplacementLimit displacementLimit;
   private final LogCleaner cleaner;
   private final HighestTime highestTime;
   private final LiveTraffic liveTraffic;
   private final Scheduler eventLoop;
   private final List<RecordGroup> groups = new ArrayList<>();
   private final AtomicLong remainingWriteBytes = new AtomicLong();
+  private final AtomicLong remainingHookedRecordCount = new AtomicLong();
   private final AtomicLong remainingLookupCount = new AtomicLong();
   private CommitBuffer.@Nullable ConcurrentAppend append;
   private ShardTicket firstTicket = new ShardTicket(null);
@@ -53,6 +55,7 @@ public final class ParallelAccess {
       CommitLog log,
       RecordApplier applier,
       Admission admission,
+      DisplacementLimit displacementLimit,
       LogCleaner cleaner,
       HighestTime highestTime,
       LiveTraffic liveTraffic,
@@ -62,6 +65,7 @@ public final class ParallelAccess {
     this.log = log;
     this.applier = applier;
     this.admission = admission;
+    this.displacementLimit = displacementLimit;
     this.cleaner = cleaner;
     this.highestTime = highestTime;
     this.liveTraffic = liveTraffic;
@@ -86,6 +90,7 @@ public final class ParallelAccess {
     }
     admittedBytes = computeAdmittedBytes(maxWriteBytes);
     remainingWriteBytes.set(admittedBytes);
+    remainingHookedRecordCount.set(displacementLimit.getPhaseRecordCount());
     long averageBytes = 1 + table.getRecordBytes() / Math.max(1, table.getRecordCount());
     remainingLookupCount.set(
         averageBytes > MAX_AVERAGE_LOOKUP_BYTES ? 0 : maxLookupBytes / averageBytes);
@@ -136,8 +141,12 @@ public final class ParallelAccess {
     append = null;
   }
 
-  boolean tryAdmitBytes(int byteCount) {
-    return tryTake(remainingWriteBytes, byteCount);
+  boolean tryAdmitWrite(RecordBatch batch) {
+    boolean fitsHook =
+        applier.getHook() == null
+            || (displacementLimit.isPhaseSize(batch)
+                && tryTake(remainingHookedRecordCount, batch.getCount()));
+    return fitsHook && tryTake(remainingWriteBytes, batch.getByteCount());
   }
 
   boolean tryAdmitLookup(int keyCount) {

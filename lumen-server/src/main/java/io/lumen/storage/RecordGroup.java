@@ -84,7 +84,7 @@ public final class RecordGroup {
 
   /** Returns the index of the write's first record in this group, or {@link #REFUSED}. */
   public int tryAddWrite(RecordBatch batch) {
-    if (!writes.hasCapacity(batch) || !access.tryAdmitBytes(batch.getByteCount())) {
+    if (!writes.hasCapacity(batch) || !access.tryAdmitWrite(batch)) {
       return REFUSED;
     }
     writes.getRecords().appendBatch(batch);

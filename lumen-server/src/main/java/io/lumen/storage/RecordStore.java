@@ -93,7 +93,7 @@ public final class RecordStore implements AutoCloseable {
           new DataDirectory(disk, plannedConfig, nodeName, rack, random, recovery, metadata);
       loader.flush();
     }
-    compactor.compactTable();
+    compactor.compactReplayedTable();
     allocator.setBlocking(false);
     segments = recovery.getSegments();
     deleteCommits = new DeleteCommits(metadata);
@@ -116,9 +116,7 @@ public final class RecordStore implements AutoCloseable {
     highestTime = new HighestTime(intervals, metadata, log, eventLoop, getLossReason() == null);
     applier = new RecordApplier(table, log, this::recordDelete);
     displacementLimit = new DisplacementLimit(table, applier, config);
-    admission =
-        new Admission(
-            table, allocator, compactor, log, memoryLimitBytes, config.commitBufferBytes());
+    admission = new Admission(table, allocator, compactor, log, config);
     liveTraffic = new LiveTraffic(eventLoop::getNanos);
     parallelAccess =
         new ParallelAccess(
@@ -127,6 +125,7 @@ public final class RecordStore implements AutoCloseable {
             log,
             applier,
             admission,
+            displacementLimit,
             cleaner,
             highestTime,
             liveTraffic,
@@ -606,6 +605,10 @@ public final class RecordStore implements AutoCloseable {
     return allocator.getAllocatedBytes();
   }
 
+  public MemoryQuotas getQuotas() {
+    return config.quotas();
+  }
+
   public long getMemoryLimitBytes() {
     return memoryLimitBytes;
   }
@@ -615,7 +618,12 @@ public final class RecordStore implements AutoCloseable {
     return admission.refusesNewKeys();
   }
 
-  /** Returns whether the disk has refused a write-back or a catch-up, and is still full. */
+  /** Returns whether the disk or the memory may refuse a write-back or a catch-up. */
+  public boolean mayRefuseRecovery() {
+    return admission.mayRefuseRecovery();
+  }
+
+  /** Returns whether the store has refused a write-back or a catch-up, and is still full. */
   public boolean pollRefusedRecovery() {
     return admission.pollRefusedRecovery();
   }

@@ -19,6 +19,12 @@ final class RecordTable {
   /** The {@code receiveTime} argument that stores records with the receive times that they have. */
   static final int KEEP_RECEIVE_TIME = 0;
 
+  /** The heap of a table's arrays, and of the index objects of one partition. */
+  private static final int TABLE_HEAP_BYTES = 530_000;
+
+  private static final int PARTITION_HEAP_BYTES = 200;
+  private static final int SLOTS_PER_HEAP_BYTE = 8;
+
   private final SlabAllocator allocator;
   private final ChunkSource recordChunks;
   private final @Nullable PartitionIndex[] indexes;
@@ -28,6 +34,7 @@ final class RecordTable {
   private long recordCount;
   private long recordBytes;
   private long slotCount;
+  private int partitionCount;
   private long moveCount;
   private int largestRecordBytes;
 
@@ -70,11 +77,13 @@ final class RecordTable {
     recordCount += view.recordCount;
     recordBytes += view.recordBytes;
     slotCount += view.slotCount;
+    partitionCount += view.partitionCount;
     largestRecordBytes = Math.max(largestRecordBytes, view.largestRecordBytes);
     fullPartition = Math.max(fullPartition, view.fullPartition);
     view.recordCount = 0;
     view.recordBytes = 0;
     view.slotCount = 0;
+    view.partitionCount = 0;
     view.fullPartition = -1;
   }
 
@@ -118,6 +127,12 @@ final class RecordTable {
 
   long getSlotCount() {
     return slotCount;
+  }
+
+  long estimateHeapBytes() {
+    return TABLE_HEAP_BYTES
+        + (long) partitionCount * PARTITION_HEAP_BYTES
+        + slotCount / SLOTS_PER_HEAP_BYTE;
   }
 
   /** Returns how often {@link #store} has moved a sub-table or a record. */
@@ -311,6 +326,7 @@ final class RecordTable {
         usedPartitions.set(partition);
       }
       slotCount += index.getSlotCount();
+      partitionCount++;
     }
     return index;
   }
@@ -403,6 +419,7 @@ final class RecordTable {
     recordCount -= index.getRecordCount();
     recordBytes -= index.getRecordBytes();
     slotCount -= index.getSlotCount();
+    partitionCount--;
     indexes[partition] = null;
     summaries.clear(partition);
     usedPartitions.clear(partition);

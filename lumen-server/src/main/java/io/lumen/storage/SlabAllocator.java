@@ -41,6 +41,15 @@ final class SlabAllocator implements ChunkSource {
   static final int CLASS_COUNT = Integer.SIZE << CLASS_PRECISION_BITS;
   private static final int NO_OFFSET = -1;
 
+  /** A class with this many pages gets huge ones, as a partly used one adds little to it. */
+  private static final int MIN_LARGE_CLASS_PAGES = 32;
+
+  /** So do this many smaller classes. Their partly used pages are part of the runtime's memory. */
+  static final int MAX_SMALL_DENSE_CLASSES = 8;
+
+  /** Bounds the chunks that 16 threads take in advance to 1/256 of a class. */
+  private static final int CHUNKS_PER_PREALLOCATED_CHUNK = 4096;
+
   private static final class SizeClass {
     final int chunkBytes;
     final int chunksPerPage;
@@ -51,6 +60,9 @@ final class SlabAllocator implements ChunkSource {
 
     long usedChunkCount;
     long touchedBytes;
+
+    /** Whether its latest page is a huge one, or will be promoted. */
+    boolean isDense;
 
     SizeClass(int chunkBytes, int pageBytes) {
       this.chunkBytes = chunkBytes;
@@ -186,9 +198,10 @@ final class SlabAllocator implements ChunkSource {
     return allocateChunk(getSizeClass(sizeBytes));
   }
 
-  /** Adds the addresses of {@code count} new chunks to {@code addresses}. */
-  synchronized void allocateChunks(int sizeBytes, int count, LongArrayList addresses) {
+  /** Adds the addresses of 1 to {@code maxCount} new chunks to {@code addresses}. */
+  synchronized void allocateChunks(int sizeBytes, int maxCount, LongArrayList addresses) {
     SizeClass sizeClass = getSizeClass(sizeBytes);
+    int count = Math.clamp(sizeClass.usedChunkCount / CHUNKS_PER_PREALLOCATED_CHUNK, 1, maxCount);
     for (int index = 0; index < count; index++) {
       addresses.addLong(allocateChunk(sizeClass));
     }
@@ -337,13 +350,25 @@ final class SlabAllocator implements ChunkSource {
     if (sizeClass.chunkBytes > pageBytes) {
       return memory.allocate(sizeClass.chunkBytes, true);
     }
-    // A huge page is resident as a whole, which would waste memory on a rarely used class.
+    sizeClass.isDense = false;
     if (sizeClass.pages.isEmpty()) {
       return pagePool.acquireSparsePage();
+    } else if (sizeClass.pages.stream().allMatch(page -> page.isEvacuating)) {
+      return pagePool.acquireUntouchedPage();
     }
-    return sizeClass.pages.stream().allMatch(page -> page.isEvacuating)
-        ? pagePool.acquireUntouchedPage()
-        : pagePool.acquireDensePage(touchedBytes);
+    // A huge page is resident as a whole, while touchedBytes counts only its chunks.
+    sizeClass.isDense =
+        sizeClass.pages.size() >= MIN_LARGE_CLASS_PAGES
+            || countSmallDenseClasses() < MAX_SMALL_DENSE_CLASSES;
+    return sizeClass.isDense
+        ? pagePool.acquireDensePage(touchedBytes)
+        : pagePool.acquireSparsePage();
+  }
+
+  private long countSmallDenseClasses() {
+    return usedClasses.stream()
+        .filter(it -> it.isDense && !it.pages.isEmpty() && it.pages.size() <= MIN_LARGE_CLASS_PAGES)
+        .count();
   }
 
   private void releasePage(Page page) {

@@ -70,6 +70,11 @@ final class SpaceTables {
     return sumTables(RecordTable::getSlotCount);
   }
 
+  /** Returns the heap of the key spaces, without the live table. */
+  long estimateSpaceHeapBytes() {
+    return sumTables(RecordTable::estimateHeapBytes) - liveTable.estimateHeapBytes();
+  }
+
   private long sumTables(ToLongFunction<RecordTable> getter) {
     long sum = getter.applyAsLong(liveTable);
     if (!spacesById.isEmpty()) {

@@ -19,7 +19,8 @@ public record StorageConfig(
     int commitBufferBytes,
     int minSegmentBytes,
     int maxSegmentBytes,
-    boolean isMovedDirectory) {
+    boolean isMovedDirectory,
+    MemoryQuotas quotas) {
   private static final int KIB = 1 << 10;
   private static final int MIB = 1 << 20;
 
@@ -45,16 +46,40 @@ public record StorageConfig(
     checkRange("maxSegmentBytes", maxSegmentBytes, minSegmentBytes, 1024 * MIB, Disk.BLOCK_BYTES);
   }
 
+  /** Has the highest quotas. */
+  public StorageConfig(
+      long memoryLimitBytes,
+      int pageBytes,
+      boolean isOffHeap,
+      int commitBufferBytes,
+      int minSegmentBytes,
+      int maxSegmentBytes,
+      boolean isMovedDirectory) {
+    this(
+        memoryLimitBytes,
+        pageBytes,
+        isOffHeap,
+        commitBufferBytes,
+        minSegmentBytes,
+        maxSegmentBytes,
+        isMovedDirectory,
+        MemoryQuotas.MAX);
+  }
+
+  public StorageConfig withQuotas(MemoryQuotas newQuotas) {
+    return copy(memoryLimitBytes, commitBufferBytes, isMovedDirectory, newQuotas);
+  }
+
   public StorageConfig withMemoryLimitBytes(long limitBytes) {
-    return copy(limitBytes, commitBufferBytes, isMovedDirectory);
+    return copy(limitBytes, commitBufferBytes, isMovedDirectory, quotas);
   }
 
   public StorageConfig withMovedDirectory(boolean isMoved) {
-    return copy(memoryLimitBytes, commitBufferBytes, isMoved);
+    return copy(memoryLimitBytes, commitBufferBytes, isMoved, quotas);
   }
 
   public StorageConfig withCommitBufferBytes(int bufferBytes) {
-    return copy(memoryLimitBytes, bufferBytes, isMovedDirectory);
+    return copy(memoryLimitBytes, bufferBytes, isMovedDirectory, quotas);
   }
 
   /** Returns this configuration with segments no larger than those of {@link #SMALL}. */
@@ -66,12 +91,21 @@ public record StorageConfig(
         commitBufferBytes,
         Math.min(minSegmentBytes, SMALL.minSegmentBytes),
         Math.min(maxSegmentBytes, SMALL.maxSegmentBytes),
-        isMovedDirectory);
+        isMovedDirectory,
+        quotas);
   }
 
-  private StorageConfig copy(long limitBytes, int bufferBytes, boolean isMoved) {
+  private StorageConfig copy(
+      long limitBytes, int bufferBytes, boolean isMoved, MemoryQuotas newQuotas) {
     return new StorageConfig(
-        limitBytes, pageBytes, isOffHeap, bufferBytes, minSegmentBytes, maxSegmentBytes, isMoved);
+        limitBytes,
+        pageBytes,
+        isOffHeap,
+        bufferBytes,
+        minSegmentBytes,
+        maxSegmentBytes,
+        isMoved,
+        newQuotas);
   }
 
   public long getMaxMemoryLimitBytes() {

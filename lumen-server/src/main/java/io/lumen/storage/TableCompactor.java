@@ -16,6 +16,9 @@ final class TableCompactor {
   /** The fraction of the memory limit that free chunks may take in a nearly full table. */
   private static final double MAX_FREE_FRACTION = 1.0 / 16;
 
+  /** The same after a replay, whose threads and order leave other free chunks than the writes. */
+  private static final double MAX_REPLAYED_FREE_FRACTION = 1.0 / 256;
+
   private final SpaceTables tables;
   private final SlabAllocator allocator;
   private final PartitionReclaimer reclaimer;
@@ -44,26 +47,31 @@ final class TableCompactor {
   /** Does a bounded amount of work, if there is any, and schedules the rest. */
   void runStep() {
     allocator.promotePages();
-    if ((advanceSweep() || !reclaimer.isIdle()) && !isStepScheduled) {
+    if ((advanceSweep(MAX_FREE_FRACTION) || !reclaimer.isIdle()) && !isStepScheduled) {
       isStepScheduled = true;
       eventLoop.schedule(STEP_DELAY_NANOS, this::runScheduledStep);
     }
   }
 
-  /** Like {@link #compactTable}, if a replay could otherwise exceed the memory limit. */
+  /** Runs whole sweeps, if a replay could otherwise exceed the memory limit. */
   void compactNearlyFullTable() {
     if (isNearlyFull()) {
-      compactTable();
+      compactTable(MAX_FREE_FRACTION);
     }
   }
 
+  /** Runs whole sweeps, so that a restart does not make the table full. */
+  void compactReplayedTable() {
+    compactTable(MAX_REPLAYED_FREE_FRACTION);
+  }
+
   /** Runs whole sweeps for as long as they release memory. */
-  void compactTable() {
+  private void compactTable(double maxFreeFraction) {
     long previousBytes = Long.MAX_VALUE;
     while (allocator.getMemoryBytes() < previousBytes) {
       previousBytes = allocator.getMemoryBytes();
       do {
-        advanceSweep();
+        advanceSweep(maxFreeFraction);
       } while (sweep != null);
     }
   }
@@ -83,17 +91,17 @@ final class TableCompactor {
     return allocator.getMemoryBytes() > memoryLimitBytes * NEARLY_FULL_FRACTION;
   }
 
-  private boolean startEvacuation() {
+  private boolean startEvacuation(double maxFreeFraction) {
     // A catch-up can take the table beyond its limit.
     long sizeBytes = Math.max(memoryLimitBytes, allocator.getMemoryBytes());
-    return (isNearlyFull() && allocator.startFullEvacuation((long) (sizeBytes * MAX_FREE_FRACTION)))
+    return (isNearlyFull() && allocator.startFullEvacuation((long) (sizeBytes * maxFreeFraction)))
         || allocator.startEvacuation();
   }
 
   /** Returns whether there was work. */
-  private boolean advanceSweep() {
+  private boolean advanceSweep(double maxFreeFraction) {
     minMemoryBytes = allocator.getMemoryBytes() - SlabAllocator.MAX_STEP_RELEASE_BYTES;
-    if (sweep == null && reclaimer.isIdle() && startEvacuation()) {
+    if (sweep == null && reclaimer.isIdle() && startEvacuation(maxFreeFraction)) {
       sweep = new SpaceSweep(tables, this::evacuateSlot);
     }
     if (sweep == null) {

@@ -26,6 +26,10 @@ class ResourcePlanTest {
     assertThat(plan.getExcessBytes()).isZero();
     assertThat(plan.storage.memoryLimitBytes())
         .isBetween(memoryMib * MIB / 10, memoryMib * MIB / 2);
+    long maxTableBytes = plan.storage.memoryLimitBytes() + plan.storage.quotas().spareBytes();
+    if (maxTableBytes <= plan.storage.getMaxMemoryLimitBytes()) {
+      assertThat(createPlan(memoryMib, maxTableBytes, descriptorLimit).getExcessBytes()).isZero();
+    }
     assertThat(plan.router.maxPendingBytes()).isGreaterThan(plan.gateway.getMaxPendingBytes());
   }
 

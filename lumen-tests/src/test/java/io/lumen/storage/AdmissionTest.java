@@ -62,6 +62,19 @@ class AdmissionTest {
         .isTrue();
   }
 
+  @ParameterizedTest(name = "spareBytes={0}")
+  @ValueSource(longs = {0, 100_000})
+  void recoveryStopsAtTheSpareMemoryAndLeavesSomeForErasure(long spareBytes) {
+    harness = new StoreHarness(1, LIMITED.withQuotas(new MemoryQuotas(spareBytes, 0, 0)));
+    fill(Purpose.COPY);
+
+    assertThat(fill(Purpose.RECOVERY)).isPositive();
+
+    assertThat(harness.store.getMemoryBytes() - spareBytes)
+        .isBetween(LIMITED.memoryLimitBytes(), LIMITED.memoryLimitBytes() / 64 * 65);
+    assertThat(write(createReadings(0, 1, 2, 10 * VALUE_BYTES), Purpose.ERASURE)).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void diskFullOfLiveRecordsTakesRecoveryAndOverwritesAcrossCrashes(long seed) {

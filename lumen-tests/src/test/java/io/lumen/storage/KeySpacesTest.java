@@ -109,6 +109,28 @@ class KeySpacesTest {
     assertThat(readSpace(harness, 1)).containsOnly(Map.entry("key", first));
   }
 
+  /** The index objects of these 18 KB of records take about 30 times as much heap. */
+  @Test
+  void refusesGrowthBeyondTheHeapQuota() {
+    var harness =
+        new StoreHarness(1, StorageConfig.TINY.withQuotas(new MemoryQuotas(0, 8 << 20, 0)));
+    List<Version> versions = TestRecords.createReadings(0, KEY_COUNT, 1, 30);
+    harness.writeDurably(versions);
+    KeySpaces spaces = harness.store.getSpaces();
+    int spaceCount = 0;
+    while (spaceCount < 100 && spaces.hasMemory(1, false)) {
+      spaces.mergeRecords(++spaceCount, toBuffer(TestRecords.createBatch(versions)));
+      harness.commit();
+    }
+
+    assertThat(spaces.computeMaxCopyCount()).isEqualTo(10);
+    assertThat(spaceCount).isEqualTo(13);
+    assertThat(spaces.hasMemory(1, true)).as("a ring change's copy fits").isTrue();
+    harness.config = StorageConfig.TINY.withQuotas(new MemoryQuotas(0, 0, 0));
+    harness.crashAndReopen();
+    assertThat(harness.store.getSpaces().getSpaceIds()).hasSize(spaceCount);
+  }
+
   @Test
   void erasesADroppedSpace() {
     byte[] secret = "a reading that must be erased;".repeat(20).getBytes(UTF_8);

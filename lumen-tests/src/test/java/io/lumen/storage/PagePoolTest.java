@@ -10,11 +10,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +110,25 @@ class PagePoolTest {
     pages.forEach(PagePoolTest::assertContent);
   }
 
+  /** Each huge page is resident as a whole, although it has one chunk. */
+  @Test
+  void fewSmallSizeClassesGetAHugePage() throws IOException {
+    assumeTrue(Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage")));
+    var allocator = new SlabAllocator(Memory.MAPPED, HUGE_PAGE_BYTES);
+    allocator.setBlocking(true);
+    int hugePageCount = 0;
+    for (int chunkBytes = 512; chunkBytes < 1024; chunkBytes += 16) {
+      for (int count = HUGE_PAGE_BYTES / chunkBytes; count > 0; count--) {
+        allocator.allocate(chunkBytes);
+      }
+      ByteBuffer secondPage = allocator.getBuffer(allocator.allocate(chunkBytes));
+      hugePageCount += List.of(readMappingFlags(secondPage)).contains("hg") ? 1 : 0;
+    }
+    allocator.close();
+
+    assertThat(hugePageCount).isEqualTo(SlabAllocator.MAX_SMALL_DENSE_CLASSES);
+  }
+
   private void completeFaults() {
     pendingFaults.forEach(Runnable::run);
     pendingFaults.clear();
@@ -129,11 +151,17 @@ class PagePoolTest {
     assertThat(offset).as("offset of the first changed word").isEqualTo(HUGE_PAGE_BYTES);
   }
 
-  /** Returns the {@code VmFlags} of the mapping that starts at the page. */
+  /** Returns the {@code VmFlags} of the mapping that contains the page. */
   private static String[] readMappingFlags(ByteBuffer page) throws IOException {
-    String prefix = Long.toHexString(MemorySegment.ofBuffer(page).address()) + "-";
+    long address = MemorySegment.ofBuffer(page).address();
+    Pattern mappingPattern = Pattern.compile("\\p{XDigit}+-(\\p{XDigit}+) .*");
     return Files.readAllLines(Path.of("/proc/self/smaps")).stream()
-        .dropWhile(line -> !line.startsWith(prefix))
+        .dropWhile(
+            line -> {
+              Matcher mapping = mappingPattern.matcher(line);
+              return !mapping.matches()
+                  || HexFormat.fromHexDigitsToLong(mapping.group(1)) <= address;
+            })
         .filter(line -> line.startsWith("VmFlags:"))
         .findFirst()
         .orElseThrow()

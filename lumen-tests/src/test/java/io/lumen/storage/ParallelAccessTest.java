@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +92,7 @@ class ParallelAccessTest {
 
   /** Counts the overwrites, without a lock of its own. */
   private static final class CountingHook implements ApplyHook {
+    int copyCount;
     long callCount;
     long loggedCount;
 
@@ -110,6 +112,11 @@ class ParallelAccessTest {
         WriteResult result,
         boolean isReplacing) {
       callCount++;
+    }
+
+    @Override
+    public int getCopyCount() {
+      return copyCount;
     }
 
     @Override
@@ -214,6 +221,30 @@ class ParallelAccessTest {
       assertThat(
               access.getGroup(0).tryAddWrite(createUniformGroups(1).getFirst().writes.getFirst()))
           .isEqualTo(RecordGroup.REFUSED);
+    }
+  }
+
+  /** A quarter of the commit buffer holds 2 copies of 1,000 records of 1,000 bytes. */
+  @ParameterizedTest(name = "storedValueBytes={0}")
+  @CsvSource({"10, 0", "110, 4", "1000, 1", "60000, 0"})
+  void refusesAWriteThatMightDisplaceTooManyBytes(int storedValueBytes, long expectedCount) {
+    try (RecordStore store = openStore("parallel", CONFIG)) {
+      var stored = TestRecords.createReadings(0, 1, 1, storedValueBytes);
+      store.write(TestRecords.createBatch(stored), true, new WriteResult[1]);
+      var hook = new CountingHook();
+      hook.copyCount = 2;
+      store.setApplyHook(hook);
+      ParallelAccess access = store.getParallelAccess();
+      access.startPhase(4, Long.MAX_VALUE, Long.MAX_VALUE);
+      List<Group> groups = createUniformGroups(1);
+
+      long admittedCount =
+          IntStream.range(0, 4)
+              .map(index -> access.getGroup(index).tryAddWrite(groups.get(index).writes.getFirst()))
+              .filter(start -> start != RecordGroup.REFUSED)
+              .count();
+
+      assertThat(admittedCount).isEqualTo(expectedCount);
     }
   }
 

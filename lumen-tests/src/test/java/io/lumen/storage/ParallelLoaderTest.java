@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +53,27 @@ class ParallelLoaderTest {
 
     harness.assertContent();
     assertThat(readContent(harness.store).equals(expected)).as("equal content").isTrue();
+    harness.store.close();
+  }
+
+  @Test
+  void replayDoesNotEnlargeANearlyFullTable() {
+    long limitBytes = 32 << 20;
+    var harness = new StoreHarness(1, StorageConfig.SMALL.withMemoryLimitBytes(limitBytes));
+    for (int round = 0; harness.store.getMemoryBytes() < limitBytes * 92 / 100; round++) {
+      List<Version> versions = new ArrayList<>();
+      for (int index = 0; index < 50; index++) {
+        versions.add(createVersion(round + "-" + index, 1, harness.random.nextInt(4000), round));
+      }
+      harness.writeDurably(versions);
+    }
+    long memoryBytes = harness.store.getMemoryBytes();
+    harness.store.close();
+
+    harness.workers = new WorkerThreads(7);
+    harness.reopen();
+
+    assertThat(harness.store.getMemoryBytes()).isLessThan(memoryBytes + limitBytes / 128);
     harness.store.close();
   }
 

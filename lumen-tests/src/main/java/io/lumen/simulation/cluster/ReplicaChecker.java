@@ -66,7 +66,7 @@ public final class ReplicaChecker implements NodeListener {
                   && ring.getReplicaSet(it.meter().partition).findHome(node.getDiskId()) < 0);
     }
     for (ReplicaSet set : context.currentRing.getOwnSets()) {
-      if (node.getNode().getStore().isDiskFull()
+      if (node.getNode().getStore().mayRefuseRecovery()
           && !node.getNode().getVotingState().isCaughtUp(set)) {
         recordOmissions(node, ring, set);
       }
@@ -118,7 +118,7 @@ public final class ReplicaChecker implements NodeListener {
         var omission = new Omission(node.getRun(), meter);
         if (!required.isAbove(content.getVersion(meter))) {
           omissions.remove(omission);
-        } else if (node.getNode().getStore().isDiskFull() || omissions.contains(omission)) {
+        } else if (node.getNode().getStore().mayRefuseRecovery() || omissions.contains(omission)) {
           omissions.add(omission);
           // Every quorum with this node includes one of the two other homes.
           cluster.getDurability().checkOtherHomes(node, meter, required);
