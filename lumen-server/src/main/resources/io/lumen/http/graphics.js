@@ -8,8 +8,10 @@ const MAX_PLOTTED_PHI = 12;
 /** A sample is due every second. One that is later follows a pause of the serving node. */
 const MAX_SAMPLE_INTERVAL_MILLIS = 2000;
 const compactNumber = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 });
-const timeFormat = new Intl.DateTimeFormat('en',
-  { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' });
+const TIME_FIELDS =
+  { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' };
+const timeFormat = new Intl.DateTimeFormat('en', TIME_FIELDS);
+const timeWithYearFormat = new Intl.DateTimeFormat('en', { ...TIME_FIELDS, year: 'numeric' });
 
 export function formatNumber(value) {
   return value == null ? '–' : compactNumber.format(value);
@@ -25,9 +27,10 @@ export function formatBytes(byteCount) {
   return byteCount < 2 ** 30 ? `${Math.round(byteCount / 2 ** 20)} MiB` : `${(byteCount / 2 ** 30).toFixed(1)} GiB`;
 }
 
-/** Returns the time in the browser's zone. */
+/** Returns the time in the browser's zone, with the year unless that is the current one. */
 export function formatTime(unixMillis) {
-  return timeFormat.format(unixMillis);
+  const isCurrentYear = new Date(unixMillis).getFullYear() === new Date().getFullYear();
+  return (isCurrentYear ? timeFormat : timeWithYearFormat).format(unixMillis);
 }
 
 /** Makes the parent's children equal to new ones. Unchanged nodes stay, and keep focus and selection. */

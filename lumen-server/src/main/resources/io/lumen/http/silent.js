@@ -11,6 +11,7 @@ const MAX_AGE_SECONDS = 30;
 const durationSelect = document.getElementById('silence');
 let requestCount = 0;
 let nextRequestTime = 0;
+let unavailableCount = 0;
 
 function renderCount(text, detail, className = '') {
   setContent('silent-count', createElement('span', { class: className }, createElement('b', {}, text), detail));
@@ -18,6 +19,12 @@ function renderCount(text, detail, className = '') {
 
 async function countSilentMeters() {
   const requestNumber = ++requestCount;
+  if (unavailableCount > 0) {
+    // A shared count from before the outage would hide it.
+    nextRequestTime = 0;
+    renderCount('unknown', `The count failed: ${formatCount(unavailableCount)} partitions are unavailable`, 'DOWN');
+    return;
+  }
   nextRequestTime = Infinity;
   const path = `v1/meters:silentCount?seconds=${durationSelect.value}&max_age=${MAX_AGE_SECONDS}`;
   const [{ value, reason }] = await Promise.allSettled([fetchJson(path, COUNT_TIMEOUT_MILLIS)]);
@@ -31,8 +38,9 @@ async function countSilentMeters() {
 }
 
 /** Call it after each status that the node has served. */
-export function refreshSilentCount() {
-  if (!document.hidden && performance.now() >= nextRequestTime) countSilentMeters();
+export function refreshSilentCount(status) {
+  unavailableCount = status.partitions.unavailable;
+  if (unavailableCount > 0 || (!document.hidden && performance.now() >= nextRequestTime)) countSilentMeters();
 }
 
 durationSelect.addEventListener('change', () => {

@@ -74,7 +74,7 @@ async function refresh() {
     showError('');
     main.hidden = false;
     repeatUnansweredLookup();
-    refreshSilentCount();
+    refreshSilentCount(status);
   } catch (error) {
     if (error instanceof UnauthorizedError) {
       if (stripStoredToken()) {

@@ -42,7 +42,7 @@ class SilentCountIT {
       assertThat(browser.getText("#silent-count b")).isEqualTo("34");
 
       cluster.killNodes("node-1", "node-2");
-      browser.waitForText("#silent-count", "The count failed");
+      browser.waitForText("#silent-count", "The count failed: 16,384 partitions are unavailable");
       assertThat(browser.getText("#silent-count b")).isEqualTo("unknown");
       browser.setWidth(390);
       browser.saveScreenshot("silent-count-failed");

@@ -114,6 +114,16 @@ class StatusPageIT {
   }
 
   @Test
+  void showsTheYearOfAnOldReading() throws Exception {
+    String[] headers = {"Lumen-Sequence", "1", "Lumen-Time", "1690000000"};
+    createClient(sharedCluster, "node-0").sendRequest("PUT", "/v1/meters/old", new byte[1], headers);
+
+    lookUpKey("old", "sequence 1");
+
+    assertThat(BROWSER.getText("#reading")).contains(", 2023");
+  }
+
+  @Test
   void showsTheSequenceOfADelete() throws Exception {
     NodeHttpClient http = createClient(sharedCluster, "node-0");
     assertThat(
