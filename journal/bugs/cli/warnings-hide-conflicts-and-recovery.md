@@ -10,4 +10,6 @@ Status: fixed.
 
 **Cost.** A consumer of `watch` must accept a line without a key, after a `recover`.
 
+**Script.** It reads `key` from every line, and so exits with 2. An adapted copy skips the event there, and also requires both notices of the recovery, as the list of bugs asks.
+
 **Tests.** `MirrorWriterTest`, and `MirrorRecoveryIT.watchMarksARecoveryInItsOutput`, which checks the notice that the report's script only logs.

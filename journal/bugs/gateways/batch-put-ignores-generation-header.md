@@ -9,6 +9,8 @@ Status: fixed.
 **Fix.** A `Route` lists the `Lumen-` headers that it reads. `Route.handleRequest` precedes every handler, and refuses any other such header, and the query of a write. The handlers' own checks are deleted.
 A RESP read of several keys is refused if the word `CUTOFF` precedes a number.
 
+**Wrong guess.** The first version also refused `Lumen-Sequence` on a read. `AuditIT` sends it with every request, as a real client may, and nobody gains from that refusal. Reads accept the two version headers.
+
 **Cost.** A batch that really has the key `CUTOFF` directly before a numeric key must change their order. A read still ignores unknown query parameters, such as a cache buster, unless they resemble `cutoff`.
 
 **Tests.** `VersionRequestsTest.batchRefusesInputThatItWouldIgnore`, `VersionCommandsTest.readOfSeveralKeysDoesNotTakeACutoffForKeys`.

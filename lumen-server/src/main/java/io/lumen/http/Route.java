@@ -15,7 +15,7 @@ import java.util.function.Function;
  * One endpoint. Its role and body limit are checked before any of the body is buffered.
  *
  * @param path the exact path, or one with {@code {key}} between a prefix and an optional suffix
- * @param headerNames the {@code Lumen-} headers that the handler reads
+ * @param headerNames the {@code Lumen-} headers that a request may have
  * @param handler runs on the event loop; it may throw, or complete the future on any thread
  */
 record Route(
@@ -28,13 +28,23 @@ record Route(
   static final String KEY_PARAMETER = "{key}";
   private static final String HEADER_PREFIX = "Lumen-";
 
+  /** A client may send these with every request, and they cannot change what a read means. */
+  private static final List<AsciiString> VERSION_HEADERS =
+      List.of(AsciiString.of("Lumen-Sequence"), AsciiString.of("Lumen-Generation"));
+
   Route(
       HttpMethod method,
       String path,
       Role requiredRole,
       int maxBodyBytes,
       Function<Request, CompletableFuture<Response>> handler) {
-    this(method, path, requiredRole, maxBodyBytes, List.of(), handler);
+    this(
+        method,
+        path,
+        requiredRole,
+        maxBodyBytes,
+        requiredRole == Role.WRITE ? List.of() : VERSION_HEADERS,
+        handler);
   }
 
   /**
@@ -50,7 +60,7 @@ record Route(
 
   /**
    * Calls the handler, or throws {@link IllegalArgumentException} for input that it would ignore: a
-   * {@code Lumen-} header that it does not read, or the query of a write.
+   * {@code Lumen-} header that is not in {@link #headerNames}, or the query of a write.
    */
   CompletableFuture<Response> handleRequest(Request request) {
     if (requiredRole == Role.WRITE) {

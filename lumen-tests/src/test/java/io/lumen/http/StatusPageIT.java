@@ -116,7 +116,8 @@ class StatusPageIT {
   @Test
   void showsTheYearOfAnOldReading() throws Exception {
     String[] headers = {"Lumen-Sequence", "1", "Lumen-Time", "1690000000"};
-    createClient(sharedCluster, "node-0").sendRequest("PUT", "/v1/meters/old", new byte[1], headers);
+    createClient(sharedCluster, "node-0")
+        .sendRequest("PUT", "/v1/meters/old", new byte[1], headers);
 
     lookUpKey("old", "sequence 1");
 
