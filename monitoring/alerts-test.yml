@@ -195,5 +195,38 @@ tests:
       - eval_time: 35m
         alertname: LumenCutoffOverdue
         exp_alerts:
-          - exp_labels: {job: lumen, severity: warning}
+          - exp_labels: {job: lumen, severity: critical}
             exp_annotations: {summary: "A billing cut-off has been due to close for over 30 minutes."}
+
+  - name: a restore without the schedule raises an alert, and a cluster that never had one does not
+    interval: 1m
+    input_series:
+      - {series: 'lumen_cutoff_daily_scheduled{job="lumen", instance="old"}', values: 1x30}
+      - {series: 'lumen_cutoff_daily_scheduled{job="lumen", instance="new"}', values: _x120 0x30}
+      - {series: 'lumen_cutoff_daily_scheduled{job="lumen-other", instance="a"}', values: 0x150}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: LumenCutoffMissing, exp_alerts: []}
+      - eval_time: 130m
+        alertname: LumenCutoffMissing
+        exp_alerts:
+          - exp_labels: {job: lumen, severity: critical}
+            exp_annotations: {summary: "The next daily billing cut-off is not scheduled; see 'lumen cutoff list'."}
+
+  - name: a table that has outgrown the cut-offs, and readings after a closing, raise alerts
+    interval: 1m
+    input_series:
+      - {series: 'lumen_cutoff_capacity_exceeded{job="lumen", instance="a"}', values: 0x20 1x20}
+      - {series: 'lumen_cutoff_late_writes_total{job="lumen", instance="a"}', values: 5x20 7x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: LumenCutoffCapacityExceeded, exp_alerts: []}
+      - {eval_time: 20m, alertname: LumenCutoffLateReadings, exp_alerts: []}
+      - eval_time: 35m
+        alertname: LumenCutoffCapacityExceeded
+        exp_alerts:
+          - exp_labels: {job: lumen, instance: a, severity: critical}
+            exp_annotations: {summary: "a lacks the memory or disk space for the coming cut-offs."}
+      - eval_time: 35m
+        alertname: LumenCutoffLateReadings
+        exp_alerts:
+          - exp_labels: {job: lumen, severity: warning}
+            exp_annotations: {summary: "Readings have arrived after the closing of the billing cut-off that should have them."}

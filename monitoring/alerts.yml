@@ -200,8 +200,28 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A billing cut-off has failed; 'lumen cutoff list' names the cause."
+      # The history also shows a schedule that a restore into a new cluster has omitted.
+      - alert: LumenCutoffMissing
+        expr: >-
+          max by (job) (lumen_cutoff_daily_scheduled) == 0
+          and max_over_time((max by (job) (lumen_cutoff_daily_scheduled))[3d:10m]) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The next daily billing cut-off is not scheduled; see 'lumen cutoff list'."
+      - alert: LumenCutoffCapacityExceeded
+        expr: lumen_cutoff_capacity_exceeded == 1
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the memory or disk space for the coming cut-offs."
       - alert: LumenCutoffOverdue
-        expr: max by (job) (lumen_cutoff_overdue_seconds) > 1800
-        labels: {severity: warning}
+        expr: quantile by (job) (0.5, lumen_cutoff_overdue_seconds) > 1800
+        labels: {severity: critical}
         annotations:
           summary: "A billing cut-off has been due to close for over 30 minutes."
+      - alert: LumenCutoffLateReadings
+        expr: sum by (job) (increase(lumen_cutoff_late_writes_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Readings have arrived after the closing of the billing cut-off that should have them."

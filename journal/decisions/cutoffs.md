@@ -23,7 +23,7 @@ That design made each space ordinary replicated data: frames, repair, copies and
 Further choices:
 
 - **Closing in place** would save one copy of the memory. But a follower must then lower or remove its own entries, and is no source meanwhile, so a single lost disk could fail the cut-off.
-- **Cut-offs change only in stable epochs**, because every epoch restarts the copies of a ring change. A change that lasts the hour before a daily cut-off makes it fail.
+- **Cut-offs change only in stable epochs**, because every epoch restarts the copies of a ring change. So a daily cut-off is [listed 36 hours ahead](../bugs/cutoffs/late-listing-lost-the-daily-cutoff.md).
 - **A scan instead of the highest time** cannot tell whether a home stored a later reading before it knew T: a newer write may replace that record before the scan reaches it. The bound costs one maximum
   for each logged record, in a loop that already stamps it.
 - **The schedule's zone is text.** With a `ZoneId`, a client whose JDK lacks that zone could not have decoded the ring.

@@ -107,7 +107,7 @@ final class CutoffCommand {
       name = "schedule",
       description = {
         "Take a cut-off on each day, also across clock changes, or end that.",
-        "It replaces an earlier schedule. Each cut-off is listed an hour before its time."
+        "It replaces an earlier schedule. Each cut-off is listed 36 hours before its time."
       },
       footer = {
         "%nExamples:",
@@ -213,7 +213,7 @@ final class CutoffCommand {
   @Command(
       name = "drop",
       description = {
-        "Drop a cut-off in any state, and free its memory and disk space.",
+        "Drop a cut-off, and free its memory and disk space. A daily one must be past its time.",
         "Its values leave all disks within 10 minutes."
       },
       footer = {"%nExample:", "  lumen cutoff drop 2027-01-10T00:00+01:00"})

@@ -72,6 +72,11 @@ public record Cutoff(
     return storedState == State.OPEN || storedState == State.CLOSING;
   }
 
+  /** Returns whether it has failed without a result, and its time is after {@code unixSeconds}. */
+  public boolean isRetryable(long unixSeconds) {
+    return storedState == State.FAILED && attempts.isEmpty() && time > unixSeconds;
+  }
+
   public boolean isReadable(int partition) {
     return !isUnclosed() && findAttempt(partition) != null;
   }

@@ -39,6 +39,23 @@ public record CutoffList(
     return 0;
   }
 
+  /** Returns whether the schedule has listed {@code time}, and will not list it again. */
+  public boolean hasScheduled(long time) {
+    return schedule != null
+        && time <= scheduledTime
+        && schedule.hasKnownZone()
+        && schedule.findTimeAfter(time - 1) == time;
+  }
+
+  /** Returns whether the schedule's first cut-off after {@code unixSeconds} is listed as open. */
+  public boolean isNextDailyCutoffOpen(long unixSeconds) {
+    Cutoff next =
+        schedule == null || !schedule.hasKnownZone()
+            ? null
+            : findCutoff(schedule.findTimeAfter(unixSeconds));
+    return next != null && next.storedState() == Cutoff.State.OPEN;
+  }
+
   /** Returns a copy in which {@code cutoff} replaces any other of its time. */
   public CutoffList putCutoff(Cutoff cutoff) {
     Stream<Cutoff> others = cutoffs.stream().filter(it -> it.time() != cutoff.time());

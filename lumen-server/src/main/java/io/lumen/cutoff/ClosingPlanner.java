@@ -115,7 +115,7 @@ final class ClosingPlanner {
           reports.isStalled(set)
               ? findHeldByFewer(
                   set, entries.values(), Entry::resultPartitions, ReplicaSet.QUORUM_SIZE)
-              : subtract(partitions, PartitionSets.fromAttempts(cutoff.attempts()));
+              : findUnassigned(set, entries);
       due.andNot(
           findHeldByFewer(set, entries.values(), Entry::votingPartitions, ReplicaSet.QUORUM_SIZE));
       if (owners.size() >= ReplicaSet.QUORUM_SIZE) {
@@ -127,6 +127,20 @@ final class ClosingPlanner {
     }
     return cutoff.markClosing(
         collectAttempts(it -> attempts[it] != null ? attempts[it] : cutoff.findAttempt(it)));
+  }
+
+  /**
+   * Returns the partitions without an attempt, and those that no home has and whose owner does not
+   * compute them, because the homes have changed.
+   */
+  private BitSet findUnassigned(ReplicaSet set, Map<Member, Entry> entries) {
+    BitSet unheld = findHeldByFewer(set, entries.values(), Entry::resultPartitions, 1);
+    return PartitionSets.filter(
+        PartitionSets.fromRanges(set.ranges()),
+        partition -> {
+          Attempt attempt = cutoff.findAttempt(partition);
+          return attempt == null || (unheld.get(partition) && set.hasChangedSince(attempt.epoch()));
+        });
   }
 
   private static int getRequiredHolderCount() {

@@ -1,91 +1,79 @@
 package io.lumen.cutoff;
 
-import io.lumen.ring.Cutoff;
-import io.lumen.ring.CutoffSchedule;
+import io.lumen.ring.CutoffList;
 import io.lumen.ring.Member;
+import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
-import java.util.ArrayList;
-import java.util.List;
+import io.lumen.ring.Ring;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that the members could keep a new cut-off. A method returns the reason for a refusal, an
- * empty string if there is none, or null while it waits for reports.
+ * Checks an operator's change against the members' reports and the {@link PeakDemand}. A method
+ * returns the reason for a refusal, an empty string if there is none, or null while it waits for
+ * reports.
  */
 final class CutoffAdmission {
-  /** An unclosed cut-off needs its open space and its result at once. */
-  private static final int COPIES_PER_CUTOFF = 2;
-
   private final ReportPoller reports;
-  private final List<Cutoff> cutoffs;
+  private final long now;
 
-  CutoffAdmission(ReportPoller reports) {
+  CutoffAdmission(ReportPoller reports, long now) {
     this.reports = reports;
-    cutoffs = reports.getRing().getCutoffs().cutoffs();
+    this.now = now;
   }
 
-  @Nullable String checkCutoff(long time) {
-    return checkMembers(time, countRequiredCopies(), 0);
-  }
-
-  /** No operator sees this refusal in time, so a set may have one home that will abstain. */
-  @Nullable String checkDailyCutoff(long time) {
-    return checkMembers(time, countRequiredCopies(), 1);
-  }
-
-  private long countRequiredCopies() {
-    return COPIES_PER_CUTOFF * (cutoffs.stream().filter(Cutoff::isUnclosed).count() + 1);
-  }
-
-  @Nullable String checkSchedule(CutoffSchedule schedule) {
-    long keptCount =
-        cutoffs.stream()
-            .filter(it -> it.isDaily() && it.storedState() == Cutoff.State.CLOSED)
-            .count();
-    long otherCount = cutoffs.stream().filter(it -> !it.isDaily() && it.isUnclosed()).count();
-    return checkMembers(
-        Long.MAX_VALUE, schedule.keepCount() - keptCount + COPIES_PER_CUTOFF * (otherCount + 1), 0);
-  }
-
-  private @Nullable String checkMembers(long time, long copyCount, int maxRefusalsPerSet) {
+  /** Checks that {@code next} fits, and that no member has stored a reading after {@code time}. */
+  @Nullable String checkList(CutoffList next, long time) {
     if (!reports.pollActively()) {
       return null;
     }
-    boolean haveAllQuorums = true;
-    for (ReplicaSet set : reports.getRing().getReplicaSets()) {
-      List<String> refusals = new ArrayList<>();
-      int reportCount = 0;
-      for (Member home : set.homes()) {
-        CutoffReport report = reports.findReport(home);
-        if (report != null) {
-          reportCount++;
-          String refusal = checkReport(report, time, copyCount);
-          if (!refusal.isEmpty()) {
-            refusals.add(home.name() + " " + refusal);
-          }
-        }
+    double copyCount = PeakDemand.compute(next, now).computeAddedCopyCount(1);
+    for (Member member : reports.getRing().getMembers()) {
+      CutoffReport report = reports.findReport(member);
+      if (report == null) {
+        continue;
       }
-      boolean hasQuorum = reportCount - refusals.size() >= ReplicaSet.QUORUM_SIZE;
-      if (refusals.size() > (hasQuorum ? maxRefusalsPerSet : 0)) {
-        return refusals.getFirst();
+      String refusal =
+          report.highestTime() > time
+              ? "has stored a later reading: readingTime=%d, cutoffTime=%d"
+                  .formatted(report.highestTime(), time)
+              : report.capacity().describeShortage(copyCount);
+      if (!refusal.isEmpty()) {
+        return member.name() + " " + refusal;
       }
-      haveAllQuorums &= hasQuorum;
     }
-    return haveAllQuorums ? "" : null;
+    return reports.hasQuorums(_ -> true) ? "" : null;
   }
 
-  private static String checkReport(CutoffReport report, long time, long copyCount) {
-    CutoffReport.Capacity capacity = report.capacity();
-    if (report.highestTime() > time) {
-      return "has stored a later reading: readingTime=%d, cutoffTime=%d"
-          .formatted(report.highestTime(), time);
-    } else if (copyCount * capacity.copyMemoryBytes() > capacity.freeMemoryBytes()) {
-      return "lacks the memory for %d more copies of its records: requiredBytes=%d, availableBytes=%d; raise its --memory-limit, or drop a cut-off"
-          .formatted(copyCount, copyCount * capacity.copyMemoryBytes(), capacity.freeMemoryBytes());
-    } else if (copyCount > capacity.diskCopyCount()) {
-      return "lacks the disk space for %d more copies of its records: fittingCopyCount=%d; free space, or drop a cut-off"
-          .formatted(copyCount, capacity.diskCopyCount());
+  /** Checks that the cut-offs fit on {@code member} after {@code joint}, if it gains partitions. */
+  @Nullable String checkGrowth(Member member, Ring joint) {
+    Ring ring = reports.getRing();
+    PeakDemand demand = PeakDemand.compute(ring.getCutoffs(), now);
+    long oldCount = countPartitions(ring, member);
+    long newCount = countPartitions(joint, member);
+    if (demand.peakCopyCount() == demand.retainedCopyCount() || newCount <= oldCount) {
+      return "";
+    } else if (!reports.pollActively()) {
+      return null;
     }
-    return "";
+    CutoffReport report = reports.findReport(member);
+    if (report == null) {
+      return null;
+    }
+    double copyCount = demand.computeAddedCopyCount((double) newCount / Math.max(1, oldCount));
+    String shortage = report.capacity().describeShortage(copyCount);
+    return shortage.isEmpty()
+        ? ""
+        : "the cut-offs would not fit: %s %s".formatted(member.name(), shortage);
+  }
+
+  /** Returns the partitions of which {@code member} is a home once {@code ring} is final. */
+  private static long countPartitions(Ring ring, Member member) {
+    long partitionCount = 0;
+    for (ReplicaSet set : ring.findReplicaSets(member.diskId())) {
+      if ((set.newHomeMask() & (1 << set.findHome(member.diskId()))) != 0) {
+        partitionCount += set.ranges().stream().mapToLong(PartitionRange::getSize).sum();
+      }
+    }
+    return partitionCount;
   }
 }

@@ -5,6 +5,7 @@ import io.lumen.peer.PeerLinks;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffList;
 import io.lumen.ring.CutoffSchedule;
+import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import org.jspecify.annotations.Nullable;
 
@@ -45,41 +46,83 @@ public final class CutoffCoordinator {
     if (list.equals(CutoffList.EMPTY) && requests.isEmpty()) {
       return null;
     }
-    ReportPoller reports = poller != null ? poller : new ReportPoller(context, links, ring);
-    poller = reports;
+    ReportPoller reports = getPoller(ring);
     long now = context.scheduler.getUnixMillis() / 1000;
-    // The first two steps may each list a cut-off, but an epoch identifies only one.
+    // The first three steps may each list a cut-off, but an epoch identifies only one.
     CutoffList next = requests.planList(reports);
     CutoffSchedule schedule = list.schedule();
     if (schedule != null && schedule.hasKnownZone() && next.equals(list)) {
       next = new SchedulePlanner(reports, schedule).planList(now);
     }
     if (next.equals(list)) {
+      next = planRetry(reports, now);
+    }
+    if (next.equals(list)) {
       for (Cutoff cutoff : list.cutoffs()) {
-        next = next.putCutoff(planCutoff(reports, cutoff, now));
+        next = next.putCutoff(planCutoff(reports, cutoff, next, now));
       }
     }
     return next.equals(list) ? null : next;
   }
 
-  private Cutoff planCutoff(ReportPoller reports, Cutoff cutoff, long now) {
+  /** Returns whether {@link #planList} needs a moment, so that no ring change should begin yet. */
+  public boolean isAwaitingReports() {
+    return poller != null && poller.isAwaited();
+  }
+
+  /**
+   * Returns why {@code member} could not keep the cut-offs after the change from {@code stable} to
+   * {@code joint}, an empty string if it could, or null while its report is missing.
+   */
+  public @Nullable String checkGrowth(Member member, Ring stable, Ring joint) {
+    return new CutoffAdmission(getPoller(stable), context.scheduler.getUnixMillis() / 1000)
+        .checkGrowth(member, joint);
+  }
+
+  private ReportPoller getPoller(Ring ring) {
+    if (poller == null) {
+      poller = new ReportPoller(context, links, ring);
+    }
+    return poller;
+  }
+
+  /** Lists a cut-off again that has failed before its time, once enough homes could vote. */
+  private static CutoffList planRetry(ReportPoller reports, long now) {
+    CutoffList list = reports.getRing().getCutoffs();
+    for (Cutoff cutoff : list.cutoffs()) {
+      if (cutoff.isRetryable(now)) {
+        reports.pollPassively();
+        if (cutoff.isRetryable(reports.getMedianClock() + CutoffRequests.MIN_LISTING_LEAD_SECONDS)
+            && reports.hasQuorums(report -> report.highestTime() <= cutoff.time())) {
+          int epoch = reports.getRing().getEpoch() + 1;
+          return list.putCutoff(
+              Cutoff.createOpen(cutoff.time(), cutoff.closeTime(), epoch, cutoff.isDaily()));
+        }
+      }
+    }
+    return list;
+  }
+
+  private Cutoff planCutoff(ReportPoller reports, Cutoff cutoff, CutoffList list, long now) {
     if (!cutoff.isUnclosed() && cutoff.attempts().isEmpty()) {
       return cutoff;
     }
     // Another node's clock must confirm this one's, so that a wrong clock closes nothing early.
     boolean mayClose =
-        isClosingDue(cutoff, now)
+        isClosingDue(cutoff, list, now)
             && reports.pollActively()
-            && isClosingDue(cutoff, reports.getMedianClock());
+            && isClosingDue(cutoff, list, reports.getMedianClock());
     reports.pollPassively();
     var planner = new ClosingPlanner(reports, cutoff);
     Cutoff checked = planner.planFailure();
     return mayClose && checked.equals(cutoff) ? planner.planClosing() : checked;
   }
 
-  private boolean isClosingDue(Cutoff cutoff, long now) {
+  /** Cut-offs close one at a time, because {@link PeakDemand} has one result in progress. */
+  private boolean isClosingDue(Cutoff cutoff, CutoffList list, long now) {
     return cutoff.storedState() == Cutoff.State.CLOSING
         || (cutoff.storedState() == Cutoff.State.OPEN
+            && list.cutoffs().stream().noneMatch(it -> it.storedState() == Cutoff.State.CLOSING)
             && now > cutoff.time()
             && (now >= cutoff.closeTime() || requests.isCloseRequested(cutoff.time())));
   }

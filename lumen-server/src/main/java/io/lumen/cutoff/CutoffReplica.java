@@ -27,9 +27,6 @@ import java.util.function.IntSupplier;
  * journal/decisions/cutoffs.md. The event loop owns it.
  */
 public final class CutoffReplica {
-  /** No writer's time is further ahead of a home's clock. */
-  private static final long MAX_LEAD_SECONDS = 120;
-
   /** A transfer waits for each page, so a node with few replica sets runs several for each. */
   private static final int MAX_TRANSFER_PARTITIONS = 3000;
 
@@ -40,6 +37,7 @@ public final class CutoffReplica {
   private final PageSource pageSource;
   private final ResultReader reader;
   private final ReportBuilder reports;
+  private final FutureTimeRepair futureTimeRepair;
   private final Transfer.Environment environment;
   private final List<Transfer> transfers = new ArrayList<>();
   private long stepCount;
@@ -63,7 +61,9 @@ public final class CutoffReplica {
     pageSource = new PageSource(context, voting, cutoffs);
     reader = new ResultReader(context, cutoffs);
     reports = new ReportBuilder(context, cutoffs);
+    futureTimeRepair = new FutureTimeRepair(context, links);
     context.statistics.cutoffUsage = this::measureUsage;
+    context.statistics.lacksCutoffCapacity = reports::lacksCapacity;
     environment =
         new Transfer.Environment(
             context,
@@ -223,10 +223,7 @@ public final class CutoffReplica {
     } else if (!voting.isVerified() || context.committer.isSaturated()) {
       call.reply(Status.NOT_VOTING);
     } else {
-      if (context.store.getHighestTime().getUnixSeconds()
-          > context.scheduler.getUnixMillis() / 1000 + MAX_LEAD_SECONDS) {
-        context.store.getHighestTime().startScan();
-      }
+      futureTimeRepair.startPassIfDue();
       ByteSink report = reports.createReport(stepCount).encode();
       context.committer.runWhenFlushed(report.getSize(), () -> call.reply(report.toBuffer()));
     }

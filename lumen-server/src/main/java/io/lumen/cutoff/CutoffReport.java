@@ -27,7 +27,21 @@ record CutoffReport(
    * @param copyMemoryBytes the memory of one copy
    * @param diskCopyCount the number of copies that fit on the disk
    */
-  record Capacity(long copyMemoryBytes, long freeMemoryBytes, int diskCopyCount) {}
+  record Capacity(long copyMemoryBytes, long freeMemoryBytes, int diskCopyCount) {
+    /** Returns what is lacking for {@code copyCount} more copies, or an empty string. */
+    String describeShortage(double copyCount) {
+      long requiredBytes = (long) (copyCount * copyMemoryBytes);
+      long wholeCopyCount = (long) Math.ceil(copyCount);
+      if (requiredBytes > freeMemoryBytes) {
+        return "lacks the memory for %d more copies of its records: requiredBytes=%d, availableBytes=%d; raise its --memory-limit, or keep fewer cut-offs"
+            .formatted(wholeCopyCount, requiredBytes, freeMemoryBytes);
+      } else if (wholeCopyCount > diskCopyCount) {
+        return "lacks the disk space for %d more copies of its records: fittingCopyCount=%d; free space, or keep fewer cut-offs"
+            .formatted(wholeCopyCount, diskCopyCount);
+      }
+      return "";
+    }
+  }
 
   /**
    * The state of a {@link LocalCutoff}.

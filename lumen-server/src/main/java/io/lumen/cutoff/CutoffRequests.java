@@ -18,13 +18,16 @@ import org.jspecify.annotations.Nullable;
 /** The changes of cut-offs that operators are waiting for. Commands repeat their requests. */
 public final class CutoffRequests {
   /** The time in which every node should learn of a cut-off. One that does not may abstain. */
-  static final long MIN_LEAD_SECONDS = 15;
+  private static final long MIN_LEAD_SECONDS = 15;
 
   /** What must remain of that when the ring lists it. */
   static final long MIN_LISTING_LEAD_SECONDS = 5;
 
   /** A request to close waits for the cut-off's time if that is this near. */
   private static final long MAX_CLOSE_LEAD_SECONDS = 5;
+
+  /** A seed whose clock differs more from the median does not change the schedule. */
+  private static final long MAX_CLOCK_SKEW_SECONDS = 60;
 
   private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -100,6 +103,11 @@ public final class CutoffRequests {
       return Cutoff.describeMissingLevel(ring.getFeatureLevel());
     } else if (schedule != null && !schedule.hasKnownZone()) {
       return "the node's JDK does not know the time zone '%s'".formatted(schedule.zoneId());
+    } else if (request.kind() == CutoffRequest.Kind.DROP) {
+      if (leadSeconds > 0 && ring.getCutoffs().hasScheduled(request.time())) {
+        return "the daily cut-off at %d is %d s ahead, and is tried again if it has failed; to cancel it, run 'lumen cutoff schedule --end'"
+            .formatted(request.time(), leadSeconds);
+      }
     } else if (request.kind() == CutoffRequest.Kind.CLOSE) {
       if (cutoff == null) {
         return Cutoff.describeAbsence(request.time());
@@ -162,9 +170,10 @@ public final class CutoffRequests {
         pending.refusal = checkRequest(request, ring, false);
       }
       if (pending.refusal.isEmpty() && request.kind() != CutoffRequest.Kind.CLOSE) {
-        String refusal = checkAdmission(request, new CutoffAdmission(reports));
+        CutoffList next = applyRequest(request, ring);
+        String refusal = checkAdmission(request, next, reports);
         if ("".equals(refusal)) {
-          return applyRequest(request, ring);
+          return next;
         }
         pending.refusal = Objects.requireNonNullElse(refusal, "");
       }
@@ -172,13 +181,22 @@ public final class CutoffRequests {
     return ring.getCutoffs();
   }
 
-  private static @Nullable String checkAdmission(CutoffRequest request, CutoffAdmission admission) {
-    CutoffSchedule schedule = request.schedule();
-    return switch (request.kind()) {
-      case CREATE -> admission.checkCutoff(request.time());
-      case SCHEDULE -> schedule == null ? "" : admission.checkSchedule(schedule);
-      case CLOSE, DROP -> "";
-    };
+  /** Returns a refusal, an empty string, or null while reports are missing. */
+  private @Nullable String checkAdmission(
+      CutoffRequest request, CutoffList next, ReportPoller reports) {
+    long now = scheduler.getUnixMillis() / 1000;
+    var admission = new CutoffAdmission(reports, now);
+    if (request.kind() != CutoffRequest.Kind.SCHEDULE) {
+      return request.kind() == CutoffRequest.Kind.CREATE
+          ? admission.checkList(next, request.time())
+          : "";
+    } else if (!reports.pollActively() || reports.getMedianClock() == 0) {
+      return null;
+    } else if (Math.abs(now - reports.getMedianClock()) > MAX_CLOCK_SKEW_SECONDS) {
+      return "the seed's clock differs from the members': nodeTime=%d, medianTime=%d"
+          .formatted(now, reports.getMedianClock());
+    }
+    return request.schedule() == null ? "" : admission.checkList(next, Long.MAX_VALUE);
   }
 
   private CutoffList applyRequest(CutoffRequest request, Ring ring) {
@@ -197,15 +215,15 @@ public final class CutoffRequests {
   }
 
   /**
-   * A listed daily cut-off after {@code scheduledTime} stays only if the new schedule has its time.
-   * Homes may already keep readings for it, so it could not be admitted again.
+   * An open daily cut-off after {@code scheduledTime} stays only if the new schedule has its time.
+   * Homes may already keep readings for it, so it could not be listed again.
    */
   private static CutoffList replaceSchedule(
       CutoffList list, @Nullable CutoffSchedule schedule, long scheduledTime) {
     CutoffList next = list.withSchedule(schedule, schedule == null ? 0 : scheduledTime);
     for (Cutoff cutoff : list.cutoffs()) {
       long time = cutoff.time();
-      if (cutoff.isDaily() && time > scheduledTime) {
+      if (cutoff.isDaily() && time > scheduledTime && cutoff.attempts().isEmpty()) {
         next =
             schedule != null
                     && cutoff.storedState() == Cutoff.State.OPEN

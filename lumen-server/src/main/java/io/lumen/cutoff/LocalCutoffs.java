@@ -11,6 +11,7 @@ import io.lumen.storage.KeySpaces;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,22 +47,28 @@ final class LocalCutoffs {
     }
   }
 
+  /** Returns none for a copy that only keeps them for a late move. */
   List<LocalCutoff> getAll() {
-    return cutoffs;
+    return diskId == context.getDiskId() ? cutoffs : List.of();
   }
 
   @Nullable LocalCutoff findCutoff(long time) {
-    return cutoffs.stream().filter(it -> it.cutoff.time() == time).findFirst().orElse(null);
+    return getAll().stream().filter(it -> it.cutoff.time() == time).findFirst().orElse(null);
   }
 
   /** Call it before any record is written under {@code ring}, and after a change of the disk ID. */
   void adoptRing(Ring ring) {
-    // A directory with a new disk ID is no member at first, so it keeps only its live records.
-    List<Cutoff> entries =
-        context.currentRing.findSelf() == null ? List.of() : ring.getCutoffs().cutoffs();
-    if (diskId != context.getDiskId() || epoch != ring.getEpoch()) {
+    List<Cutoff> entries = ring.getCutoffs().cutoffs();
+    if (mayDeclareMove(ring)) {
+      if (retainCutoffs(entries)) {
+        storeState();
+      }
+    } else if (diskId != context.getDiskId() || epoch != ring.getEpoch()) {
       boolean wasEmpty = cutoffs.isEmpty();
-      adoptEntries(entries);
+      List<Cutoff> ownEntries = context.currentRing.findSelf() == null ? List.of() : entries;
+      // Under a new disk ID only the live records count, because the others may be rolled back.
+      retainCutoffs(diskId == context.getDiskId() ? ownEntries : List.of());
+      adoptEntries(ownEntries);
       diskId = context.getDiskId();
       epoch = ring.getEpoch();
       if (!wasEmpty || !cutoffs.isEmpty()) {
@@ -71,16 +78,30 @@ final class LocalCutoffs {
     installOpenRule();
   }
 
-  private void adoptEntries(List<Cutoff> entries) {
-    List<LocalCutoff> retained =
+  /** Returns whether a restart with --moved would make this copy the member that has its state. */
+  private boolean mayDeclareMove(Ring ring) {
+    return context.currentRing.findSelf() == null
+        && context.store.findOriginalDiskId().equals(OptionalLong.of(diskId))
+        && ring.findMember(diskId) != null;
+  }
+
+  /** Drops the cut-offs that {@code entries} lacks, and returns whether there were any. */
+  private boolean retainCutoffs(List<Cutoff> entries) {
+    int previousCount = cutoffs.size();
+    cutoffs =
         cutoffs.stream()
             .filter(local -> entries.stream().anyMatch(it -> isSame(local, it)))
             .toList();
     for (int spaceId : spaces.getSpaceIds()) {
-      if (retained.stream().noneMatch(local -> local.getSpaceIds().contains(spaceId))) {
+      if (cutoffs.stream().noneMatch(local -> local.getSpaceIds().contains(spaceId))) {
         spaces.dropPartitions(spaceId, PartitionSets.fromRanges(List.of(PartitionRange.ALL)));
       }
     }
+    return cutoffs.size() < previousCount;
+  }
+
+  private void adoptEntries(List<Cutoff> entries) {
+    List<LocalCutoff> retained = cutoffs;
     BitSet ownPartitions = findOwnPartitions(_ -> true);
     BitSet oldHomePartitions = findOwnPartitions(this::isOldHome);
     cutoffs = new ArrayList<>();

@@ -5,6 +5,7 @@ import io.lumen.peer.NodeContext;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffList;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
 import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.KeySpace;
 import io.lumen.storage.RecordStore;
@@ -13,6 +14,9 @@ import java.util.Map;
 
 /** Describes this node's {@link LocalCutoffs}. */
 final class ReportBuilder {
+  /** Leaves memory for the page in progress, and for the error of the estimate. */
+  private static final int MEMORY_MARGIN_DIVISOR = 32;
+
   private final NodeContext context;
   private final RecordStore store;
   private final LocalCutoffs cutoffs;
@@ -87,13 +91,26 @@ final class ReportBuilder {
     return (long) ((double) store.getLiveMemoryBytes() * recordBytes / Math.max(1, totalBytes));
   }
 
+  /** Returns whether this member lacks the capacity for the {@link PeakDemand} of its ring. */
+  boolean lacksCapacity() {
+    Ring ring = context.currentRing.getRing();
+    if (ring == null || cutoffs.getAll().isEmpty()) {
+      return false;
+    }
+    var demand = PeakDemand.compute(ring.getCutoffs(), context.scheduler.getUnixMillis() / 1000);
+    return !measureCapacity().describeShortage(demand.computeAddedCopyCount(1)).isEmpty();
+  }
+
+  /** A daily result counts at least as the live records, like the one that will replace it. */
   private CutoffReport.Capacity measureCapacity() {
     long liveBytes = store.getRecordBytes();
     long retainedBytes =
         liveBytes
             + cutoffs.getAll().stream()
-                .filter(local -> !local.cutoff.isUnclosed())
-                .mapToLong(this::countRecordBytes)
+                .filter(local -> !local.cutoff.isUnclosed() && !local.cutoff.attempts().isEmpty())
+                .mapToLong(
+                    local ->
+                        Math.max(countRecordBytes(local), local.cutoff.isDaily() ? liveBytes : 0))
                 .sum();
     int diskCopyCount = 0;
     // A binary search, because each check is a system call.
@@ -104,9 +121,11 @@ final class ReportBuilder {
         diskCopyCount += step;
       }
     }
+    long maxBytes = store.getSpaces().getMaxMemoryBytes();
+    long usableBytes = maxBytes - maxBytes / MEMORY_MARGIN_DIVISOR;
     return new CutoffReport.Capacity(
         estimateMemoryBytes(liveBytes),
-        Math.max(0, store.getSpaces().getMaxMemoryBytes() - estimateMemoryBytes(retainedBytes)),
+        Math.max(0, usableBytes - estimateMemoryBytes(retainedBytes)),
         diskCopyCount);
   }
 }

@@ -16,6 +16,7 @@ import io.lumen.ring.Ring;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ final class ReportPoller {
   private final Map<Member, Poll> polls = new LinkedHashMap<>();
   private long activeSinceNanos;
   private long lastActiveNanos;
+  private boolean isActive;
 
   ReportPoller(NodeContext context, PeerLinks links, Ring ring) {
     this.context = context;
@@ -80,10 +82,20 @@ final class ReportPoller {
         poll.isUnreachable = false;
       }
     }
+    isActive = true;
     lastActiveNanos = nowNanos;
     sendRequests(ACTIVE_INTERVAL_NANOS);
-    return nowNanos - activeSinceNanos > REPLY_WAIT_NANOS
-        || polls.values().stream().allMatch(poll -> poll.report != null || poll.isUnreachable);
+    return !isCollecting();
+  }
+
+  /** Returns whether a decision is waiting for reports, which takes at most 2 s. */
+  boolean isAwaited() {
+    return isActive && isCollecting();
+  }
+
+  private boolean isCollecting() {
+    return context.scheduler.getNanos() - activeSinceNanos <= REPLY_WAIT_NANOS
+        && polls.values().stream().anyMatch(poll -> poll.report == null && !poll.isUnreachable);
   }
 
   private void sendRequests(long intervalNanos) {
@@ -119,6 +131,18 @@ final class ReportPoller {
 
   @Nullable CutoffReport findReport(Member member) {
     return Objects.requireNonNull(polls.get(member)).report;
+  }
+
+  /** Returns whether two homes of each replica set have sent a report that passes the filter. */
+  boolean hasQuorums(Predicate<CutoffReport> filter) {
+    return ring.getReplicaSets().stream()
+        .allMatch(
+            set ->
+                set.homes().stream()
+                        .map(this::findReport)
+                        .filter(report -> report != null && filter.test(report))
+                        .count()
+                    >= ReplicaSet.QUORUM_SIZE);
   }
 
   /** Returns the entries for a cut-off, by home, of those homes that have reported. */

@@ -7,11 +7,14 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lists the cut-offs of a daily schedule, and drops the old ones. One that cannot be kept is listed
- * as failed, and tried again until its time is too near.
+ * Lists the cut-offs of a daily schedule, and drops the old ones.
+ *
+ * <p>Invariant: each day is listed. No estimate refuses it, because the homes abstain if they
+ * cannot keep it.
  */
 final class SchedulePlanner {
-  private static final long LEAD_SECONDS = TimeUnit.HOURS.toSeconds(1);
+  /** A ring change or an outage that is shorter than this cannot delay a listing past its time. */
+  private static final long LEAD_SECONDS = TimeUnit.HOURS.toSeconds(36);
 
   private final ReportPoller reports;
   private final CutoffList list;
@@ -26,48 +29,43 @@ final class SchedulePlanner {
   /** Returns the next epoch's list, which may be unchanged. {@code now} is this node's clock. */
   CutoffList planList(long now) {
     long time = schedule.findTimeAfter(list.scheduledTime());
-    if (time - now <= LEAD_SECONDS) {
-      return reports.pollActively() ? planNextCutoff(time, reports.getMedianClock()) : list;
-    }
-    Cutoff latest = list.findCutoff(list.scheduledTime());
-    if (latest != null
-        && latest.isDaily()
-        && latest.storedState() == Cutoff.State.FAILED
-        && latest.time() - now >= CutoffRequests.MIN_LEAD_SECONDS
-        && "".equals(new CutoffAdmission(reports).checkDailyCutoff(latest.time()))) {
-      return list.putCutoff(createCutoff(latest.time()));
-    }
-    return dropOldest(dropOldest(list, Cutoff.State.CLOSED), Cutoff.State.FAILED);
+    boolean isDue =
+        time - now <= LEAD_SECONDS
+            && reports.pollActively()
+            && time - reports.getMedianClock() <= LEAD_SECONDS;
+    CutoffList next = isDue ? listCutoff(time, reports.getMedianClock()) : list;
+    return dropOldest(dropOldest(next, Cutoff.State.CLOSED), Cutoff.State.FAILED);
   }
 
-  private CutoffList planNextCutoff(long time, long now) {
-    if (time - now > LEAD_SECONDS) {
-      return list;
-    }
+  /** A time that has passed is still exact on the homes that have stored no later reading. */
+  private CutoffList listCutoff(long time, long now) {
     CutoffList advanced = list.withSchedule(schedule, time);
     if (list.findCutoff(time) != null) {
       return advanced;
     }
-    String refusal =
-        time - now < CutoffRequests.MIN_LISTING_LEAD_SECONDS
-            ? "the cluster had no stable ring with a quorum in the hour before it"
-            : new CutoffAdmission(reports).checkDailyCutoff(time);
-    if (refusal == null) {
-      return list;
-    }
-    Cutoff cutoff = createCutoff(time);
-    return advanced.putCutoff(refusal.isEmpty() ? cutoff : cutoff.markFailed(refusal, List.of()));
+    Cutoff cutoff =
+        Cutoff.createOpen(
+            time, time + schedule.closeAfterSeconds(), reports.getRing().getEpoch() + 1, true);
+    // Bounds the open spaces after a long outage.
+    return advanced.putCutoff(
+        now - time <= LEAD_SECONDS
+            ? cutoff
+            : cutoff.markFailed(
+                "the cluster had no stable ring with a quorum within %d hours of it"
+                    .formatted(TimeUnit.SECONDS.toHours(LEAD_SECONDS)),
+                List.of()));
   }
 
-  private Cutoff createCutoff(long time) {
-    return Cutoff.createOpen(
-        time, time + schedule.closeAfterSeconds(), reports.getRing().getEpoch() + 1, true);
-  }
-
-  /** Failed cut-offs are counted apart, so that they displace no closed one. */
+  /**
+   * Failed cut-offs are counted apart, so that they displace no closed one. Those of the last two
+   * listings stay too, because their times may be ahead.
+   */
   private CutoffList dropOldest(CutoffList current, Cutoff.State state) {
     List<Cutoff> daily =
-        current.cutoffs().stream().filter(it -> it.isDaily() && it.storedState() == state).toList();
+        current.cutoffs().stream()
+            .filter(it -> it.isDaily() && it.storedState() == state)
+            .filter(it -> !it.isRetryable(current.scheduledTime() - LEAD_SECONDS))
+            .toList();
     return current.removeCutoffs(
         daily.subList(0, Math.max(0, daily.size() - schedule.keepCount()))::contains);
   }

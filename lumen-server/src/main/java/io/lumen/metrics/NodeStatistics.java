@@ -3,6 +3,7 @@ package io.lumen.metrics;
 import io.lumen.protocol.Outcome;
 import io.lumen.quorum.RequestMetrics;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 
@@ -66,6 +67,9 @@ public final class NodeStatistics implements RequestMetrics {
 
   /** This node's share of each cut-off. */
   public Supplier<List<CutoffUsage>> cutoffUsage = List::of;
+
+  /** Whether the listed cut-offs and their schedule would exceed this node's memory or disk. */
+  public BooleanSupplier lacksCutoffCapacity = () -> false;
 
   /** The readings that have reached this home too late for a cut-off. */
   public long lateCutoffWriteCount;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.lumen.metrics.CutoffUsage;
 import io.lumen.metrics.Metric;
 import io.lumen.ring.Cutoff;
+import io.lumen.ring.Ring;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,8 +16,10 @@ final class CutoffStatus {
   private final List<CutoffUsage> usages;
   private final long lateWriteCount;
   private final long nowUnixMillis;
+  private final StatusSource node;
 
   CutoffStatus(StatusSource node) {
+    this.node = node;
     usages = node.getStatistics().cutoffUsage.get();
     lateWriteCount = node.getStatistics().lateCutoffWriteCount;
     nowUnixMillis = node.getClusterMonitor().getScheduler().getUnixMillis();
@@ -45,9 +48,18 @@ final class CutoffStatus {
     for (Cutoff.State state : Cutoff.State.values()) {
       stateCounts.put(state.getLabel(), (double) findUsages(state).count());
     }
+    Ring ring = node.getDirectory().getRing();
     String prefix = NodeMetrics.PREFIX + "cutoff";
     return List.of(
         new Metric.Labeled(prefix + "s", "The cluster's cut-offs.", false, "state", stateCounts),
+        Metric.createGauge(
+            prefix + "_daily_scheduled",
+            "1 if there is a daily schedule whose next cut-off is listed, and has not failed.",
+            ring != null && ring.getCutoffs().isNextDailyCutoffOpen(nowUnixMillis / 1000) ? 1 : 0),
+        Metric.createGauge(
+            prefix + "_capacity_exceeded",
+            "1 if this node lacks the memory or disk space for the peak of the cut-offs.",
+            node.getStatistics().lacksCutoffCapacity.getAsBoolean() ? 1 : 0),
         Metric.createGauge(
             prefix + "_records",
             "Readings in the latest closed cut-off.",

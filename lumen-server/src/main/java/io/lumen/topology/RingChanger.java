@@ -176,7 +176,10 @@ public final class RingChanger {
     } else if (nowNanos - lastIdleNanos >= rank * RANK_DELAY_NANOS) {
       proposer.proposeRing(ring, next);
     } else {
-      nextPlanNanos = lastIdleNanos + rank * RANK_DELAY_NANOS;
+      // The reports on cut-offs expire unless the plan is repeated.
+      nextPlanNanos =
+          nowNanos
+              + Math.min(BLOCKED_RETRY_NANOS, lastIdleNanos + rank * RANK_DELAY_NANOS - nowNanos);
     }
   }
 
@@ -209,8 +212,31 @@ public final class RingChanger {
     if (nextCutoffs != null) {
       return Plan.propose(RingChanges.setCutoffs(ring, nextCutoffs));
     }
-    return new Planner(ring, snapshot, copyChecks, blockedPlanCount)
-        .planStable(requests.getNamesToRemove(), membersToEvict);
+    Plan plan =
+        new Planner(ring, snapshot, copyChecks, blockedPlanCount)
+            .planStable(requests.getNamesToRemove(), membersToEvict);
+    Ring next = plan.ring();
+    if (next == null || next.isStable()) {
+      return plan;
+    } else if (cutoffs.isAwaitingReports()) {
+      return Plan.waitFor("collecting the reports on cut-offs");
+    }
+    return checkRemoval(ring, next);
+  }
+
+  /** Other changes add capacity or restore copies of live records, so cut-offs block none. */
+  private Plan checkRemoval(Ring ring, Ring joint) {
+    if (joint.getMembers().stream().anyMatch(it -> it.transition() == Member.Transition.REMOVING)) {
+      for (Member member : ring.getMembers()) {
+        String refusal = cutoffs.checkGrowth(member, ring, joint);
+        if (refusal == null) {
+          return Plan.waitFor("checking the capacity of %s for cut-offs".formatted(member.name()));
+        } else if (!refusal.isEmpty()) {
+          return new Plan(Plan.Kind.OVER_CAPACITY, null, refusal, member.rack());
+        }
+      }
+    }
+    return Plan.propose(joint);
   }
 
   private static boolean abortsEviction(MaintenanceWindow window, Ring joint) {

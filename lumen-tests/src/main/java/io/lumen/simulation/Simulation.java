@@ -35,6 +35,7 @@ public final class Simulation {
   private final PriorityQueue<Event> delayedEvents = new PriorityQueue<>();
   private final ArrayDeque<Runnable> immediateTasks = new ArrayDeque<>();
   private long nanos;
+  private long skippedMillis;
   private long nextSequence;
   private long eventCount;
   private long eventCountAtInstantStart;
@@ -55,7 +56,12 @@ public final class Simulation {
   }
 
   public long getUnixMillis() {
-    return START_UNIX_MILLIS + getNanos() / 1_000_000;
+    return START_UNIX_MILLIS + skippedMillis + getNanos() / 1_000_000;
+  }
+
+  /** Steps every process's wall clock forward to {@code unixMillis}. No timer expires. */
+  public void advanceWallClock(long unixMillis) {
+    skippedMillis += Math.max(0, unixMillis - getUnixMillis());
   }
 
   /** Returns a new generator that is derived from the seed and independent of all others. */

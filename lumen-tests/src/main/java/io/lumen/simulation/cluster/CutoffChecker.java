@@ -6,6 +6,8 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.Cutoff;
+import io.lumen.ring.CutoffList;
+import io.lumen.ring.CutoffSchedule;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -24,7 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Checks C1 to C4 for the cut-offs of the rings that nodes adopt, and for what is read of them. Its
+ * Checks C1 to C5 for the cut-offs of the rings that nodes adopt, and for what is read of them. Its
  * exceptions are those of docs/known-issues.md, and of "Failures" in docs/operations/billing.md.
  */
 final class CutoffChecker implements NodeListener {
@@ -71,6 +73,23 @@ final class CutoffChecker implements NodeListener {
     if (ring != null && (checkedRings.put(node, ring) != ring || hasNewHook)) {
       recordAbstentions(node);
       ring.getCutoffs().cutoffs().forEach(cutoff -> checkEntry(node, cutoff));
+      checkFutureDays(ring.getCutoffs());
+    }
+  }
+
+  /** The schedule lists no time twice, so each listed time must stay until it has passed. */
+  private void checkFutureDays(CutoffList list) {
+    CutoffSchedule schedule = list.schedule();
+    if (schedule != null) {
+      long now = cluster.getLatestUnixMillis() / 1000;
+      for (long time = schedule.findTimeAfter(now);
+          time <= list.scheduledTime();
+          time = schedule.findTimeAfter(time)) {
+        Invariant.C5.check(
+            list.findCutoff(time) != null || !historiesByTime.containsKey(time),
+            "the daily cut-off at %d is no longer listed",
+            time);
+      }
     }
   }
 

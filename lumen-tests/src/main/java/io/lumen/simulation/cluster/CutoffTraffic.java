@@ -203,6 +203,16 @@ final class CutoffTraffic {
 
   /** Closes, reads and drops every cut-off of a healthy cluster. */
   void checkCutoffsAndEnd() {
+    if (cluster.getRings().getLatest().getCutoffs().schedule() != null) {
+      Invariant.C5.check(
+          cluster.pollUntil(
+              () -> cluster.getRings().getLatest().getCutoffs().isNextDailyCutoffOpen(getNow()),
+              SECONDS.toNanos(30)),
+          "the next daily cut-off is missing or has failed: %s",
+          getCutoffs());
+      String refusal = cluster.join(request(Kind.SCHEDULE, 0, 0));
+      Invariant.LIVENESS.check(refusal.isEmpty(), "the schedule does not end: %s", refusal);
+    }
     for (Cutoff listed : getCutoffs()) {
       long time = listed.time();
       cluster.getSimulation().runFor(SECONDS.toNanos(Math.max(0, time + 1 - getNow())));

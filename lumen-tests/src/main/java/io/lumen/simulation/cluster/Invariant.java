@@ -23,6 +23,7 @@ public enum Invariant {
   C2("a cut-off covers each such write that was acknowledged before its closing began"),
   C3("a cut-off is read only once it is closed, and always with the same result"),
   C4("a cut-off fails only if it cannot be kept"),
+  C5("every day of a schedule gets its cut-off"),
   SAVED_VALUE("the SAVED value of a version stays while all its homes remain"),
   THIRD_COPY("a healthy home gets every copy without repair"),
   UPGRADE("a node of feature level 3 receives only the formats of that level"),

@@ -70,10 +70,19 @@ public final class Operator {
 
   /** Repeats the request until it is complete or refused; the future has the refusal, or "". */
   public CompletableFuture<String> changeCutoffs(CutoffRequest request) {
+    return repeatUntilEnd(FrameType.CHANGE_CUTOFFS, request.encode());
+  }
+
+  /** The same for a removal. */
+  CompletableFuture<String> requestRemoval(SimulatedNode node) {
+    return repeatUntilEnd(FrameType.REMOVE, Frame.encodeText(node.getName()));
+  }
+
+  private CompletableFuture<String> repeatUntilEnd(FrameType type, ByteBuffer body) {
     var refusal = new CompletableFuture<String>();
     repeat(
-        FrameType.CHANGE_CUTOFFS,
-        request.encode(),
+        type,
+        body,
         reply ->
             (isComplete(reply) || reply.status() == Status.REFUSED)
                 && refusal.complete(reply.decodeText()),
@@ -85,6 +94,10 @@ public final class Operator {
   void requestRecoveryStep(SimulatedNode node) {
     thread.execute(
         () -> call(node.getAddress(), FrameType.RECOVER, Frame.EMPTY_BODY, (link, reply) -> {}));
+  }
+
+  Address getAddress() {
+    return thread.getProcess().getAddress();
   }
 
   public boolean isIdle() {

@@ -13,11 +13,14 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
+import io.lumen.ring.CutoffSchedule;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.Router;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +61,11 @@ final class CutoffScript {
     assertThat(cluster.getSimulation().runUntil(condition, MINUTES.toNanos(2))).isTrue();
   }
 
+  /** Steps all wall clocks to {@code offsetSeconds} after the cut-off's time. */
+  void advanceWallClock(long offsetSeconds) {
+    cluster.getSimulation().advanceWallClock((time + offsetSeconds) * 1000);
+  }
+
   void runPastTime() {
     runFor(Math.max(0, time + 1 - getNow()) * 1000);
   }
@@ -72,6 +80,37 @@ final class CutoffScript {
     return cluster
         .getOperator()
         .changeCutoffs(new CutoffRequest(kind, time, closeAfterSeconds, null));
+  }
+
+  /** Schedules daily cut-offs at the time of day of {@link #time}, and returns the refusal. */
+  String requestSchedule(long closeAfterSeconds, int keepCount) {
+    LocalTime timeOfDay = LocalTime.ofInstant(Instant.ofEpochSecond(time), ZoneOffset.UTC);
+    return requestSchedule(
+        new CutoffSchedule(timeOfDay, ZoneOffset.UTC, closeAfterSeconds, keepCount));
+  }
+
+  String requestSchedule(CutoffSchedule schedule) {
+    var request = new CutoffRequest(CutoffRequest.Kind.SCHEDULE, 0, 0, schedule);
+    return cluster.join(cluster.getOperator().changeCutoffs(request));
+  }
+
+  boolean hasState(Cutoff.State state) {
+    Cutoff cutoff = cluster.getRings().getLatest().getCutoffs().findCutoff(time);
+    return cutoff != null && cutoff.storedState() == state;
+  }
+
+  /** Restarts each of {@code nodes} in turn with this memory limit. */
+  void setMemoryLimit(List<SimulatedNode> nodes, long limitBytes) {
+    for (SimulatedNode node : nodes) {
+      node.restartWithMemoryLimit(limitBytes);
+      cluster.waitUntilStable();
+    }
+    runFor(3000);
+  }
+
+  /** Returns the memory limit of which 7/8 hold {@code copyCount} times the table of A. */
+  long computeMemoryLimit(double copyCount) {
+    return (long) (a.getContext().store.getLiveMemoryBytes() * copyCount * 8 / 7);
   }
 
   void createCutoff() {

@@ -11,11 +11,9 @@ import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffRequest.Kind;
 import io.lumen.ring.CutoffSchedule;
-import java.time.Instant;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -95,12 +93,12 @@ class CutoffTest {
 
     assertThat(script.cluster.getRings().getLatest().getCutoffs().cutoffs())
         .extracting(Cutoff::time)
-        .containsExactly(firstTime + 86_400, firstTime + 2 * 86_400);
+        .containsExactly(firstTime + 86_400, firstTime + 2 * 86_400, firstTime + 3 * 86_400);
   }
 
   @ParameterizedTest
-  @CsvSource({"1, OPEN", "2, FAILED"})
-  void listsADailyCutoffUnlessTwoHomesLackMemory(int shortHomeCount, Cutoff.State expectedState) {
+  @CsvSource({"1, CLOSED", "2, FAILED"})
+  void takesADailyCutoffUnlessTwoHomesLackMemory(int shortHomeCount, Cutoff.State expectedState) {
     var script = new CutoffScript();
     script.time = script.getNow() + 7200;
     Map<String, String> expected = script.writeKeys(2000, 1, "x".repeat(500));
@@ -114,21 +112,20 @@ class CutoffTest {
     script.cluster.getNodes().forEach(it -> it.getProcess().setClockOffsetMillis(offsetMillis));
     script.runFor(10_000);
 
+    script.runPastTime();
+    script.writeKeys(2000, 2, "y".repeat(500));
+    String refusal = script.request(Kind.CLOSE);
+
     assertThat(script.getCutoff().storedState()).isEqualTo(expectedState);
-    if (expectedState == Cutoff.State.OPEN) {
-      script.runPastTime();
-      script.writeKeys(2000, 2, "y".repeat(500));
-      script.closeCutoff();
+    if (expectedState == Cutoff.State.CLOSED) {
       assertThat(script.scan("*")).isEqualTo(expected);
+    } else {
+      assertThat(refusal).contains("node-0 lacks the memory", "node-1 lacks the memory");
     }
   }
 
-  /** Schedules daily cut-offs at the time of day of {@code script.time}. */
   private static void setSchedule(CutoffScript script, long closeAfterSeconds, int keepCount) {
-    LocalTime timeOfDay = LocalTime.ofInstant(Instant.ofEpochSecond(script.time), ZoneOffset.UTC);
-    var schedule = new CutoffSchedule(timeOfDay, ZoneOffset.UTC, closeAfterSeconds, keepCount);
-    var request = new CutoffRequest(Kind.SCHEDULE, 0, 0, schedule);
-    assertThat(script.cluster.join(script.cluster.getOperator().changeCutoffs(request))).isEmpty();
+    assertThat(script.requestSchedule(closeAfterSeconds, keepCount)).isEmpty();
   }
 
   @Test

@@ -1,0 +1,80 @@
+package io.lumen.simulation.cluster;
+
+import static io.lumen.simulation.cluster.CutoffScript.KEY;
+import static io.lumen.simulation.cluster.CutoffScript.toBytes;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.CutoffRequest.Kind;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cut-offs after a home's clock was a year ahead, and has been corrected. */
+class CutoffClockTest {
+  private static final long CLOCK_OFFSET_MILLIS = DAYS.toMillis(365);
+
+  private final CutoffScript script = new CutoffScript();
+
+  @ParameterizedTest(name = "wrongClockCount={0}")
+  @ValueSource(ints = {1, 2})
+  void takesTheDailyCutoffOfMetersThatDoNotReportAgain(int wrongClockCount) {
+    List<SimulatedNode> homes = List.of(script.c, script.b).subList(0, wrongClockCount);
+    homes.forEach(it -> it.setClockOffsetMillis(CLOCK_OFFSET_MILLIS));
+    Map<String, String> expected = script.writeKeys(1500, 1, "before");
+    script.runFor(2000);
+    homes.forEach(it -> it.setClockOffsetMillis(0));
+    script.time += 1800;
+
+    assertThat(script.requestSchedule(0, 1)).isEmpty();
+    script.runFor(60_000);
+
+    assertThat(script.cluster.getNodes())
+        .allMatch(it -> it.getContext().store.getHighestTime().getUnixSeconds() <= script.getNow());
+    script.advanceWallClock(1);
+    script.writeKeys(100, 2, "after");
+    script.runUntil(() -> script.hasState(Cutoff.State.CLOSED));
+    assertThat(script.scan("*")).isEqualTo(expected);
+  }
+
+  @Test
+  void acceptsASingleCutoffAtTheSecondAttempt() {
+    script.c.setClockOffsetMillis(CLOCK_OFFSET_MILLIS);
+    script.writeKeys(100, 1, "before");
+    script.runFor(2000);
+    script.c.setClockOffsetMillis(0);
+    script.time += 1800;
+
+    script.request(Kind.CREATE);
+    script.runFor(15_000);
+
+    assertThat(script.request(Kind.CREATE)).isEmpty();
+  }
+
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void refusesCutoffsUntilAKeyWithOnlyFutureTimesIsOverwritten() {
+    script.c.setClockOffsetMillis(CLOCK_OFFSET_MILLIS);
+    RecordList record = new RecordList().add(toBytes(KEY), 1, toBytes("timed out"));
+    assertThat(script.writeOnlyTo(record, script.c)).isEqualTo(Outcome.TIMEOUT);
+    script.c.setClockOffsetMillis(0);
+    script.cluster.getReplicas().waitUntilConverged();
+    script.runUntil(
+        () ->
+            script.cluster.getNodes().stream()
+                .allMatch(it -> it.getContext().store.getRecordCount() == 1));
+    script.time = script.getNow() + 1800;
+    assertThat(script.requestSchedule(0, 1)).isEmpty();
+    script.runFor(60_000);
+
+    assertThat(script.getCutoff().failure()).contains("had stored a later reading");
+
+    script.write(script.client, new RecordList().add(toBytes(KEY), 2, toBytes("again")));
+    script.runUntil(() -> script.hasState(Cutoff.State.OPEN));
+  }
+}
