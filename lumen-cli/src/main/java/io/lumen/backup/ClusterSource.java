@@ -6,6 +6,7 @@ import io.lumen.client.ScanPage;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
+import io.lumen.ring.Cutoff;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.Router;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The records of a running cluster, whose ranges of partitions it scans in parallel. */
 public final class ClusterSource extends ExportSource implements AutoCloseable {
@@ -40,7 +42,8 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
   private final Selection selection;
   private final int parallelism;
   private final TransferWindow window;
-  private final AtomicInteger finishedRangeCount = new AtomicInteger();
+  private final AtomicInteger finishedPartitionCount = new AtomicInteger();
+  private @Nullable Cutoff partialCutoff;
 
   /** A page that keeps failing for {@code retryTimeout} ends the export. */
   public ClusterSource(
@@ -56,7 +59,12 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
 
   @Override
   public double getFinishedFraction() {
-    return (double) finishedRangeCount.get() / RANGE_COUNT;
+    return (double) finishedPartitionCount.get() / Partitions.COUNT;
+  }
+
+  /** Returns the failure of a cut-off of which the export has only some partitions, or null. */
+  public @Nullable String findCutoffFailure() {
+    return partialCutoff == null ? null : partialCutoff.describeState(System.currentTimeMillis());
   }
 
   @Override
@@ -66,15 +74,18 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
     while (clients.size() < clientCount) {
       clients.add(connector.get());
     }
+    partialCutoff = findPartialCutoff(clients.getFirst());
     try (var workers = new Workers(parallelism)) {
       for (int index = 0; index < RANGE_COUNT; index++) {
         // Bit reversal puts concurrent ranges far apart on the ring, and so on different nodes.
         int first = (Integer.reverse(index) >>> (Integer.SIZE - RANGE_BITS)) * RANGE_SIZE;
-        var range = new PartitionRange(first, first + RANGE_SIZE - 1);
         LumenClient client = clients.get(index % clients.size());
-        long cursor = exportMarkedRows(client, range, writer);
-        if (cursor != RANGE_END) {
-          workers.submit(() -> exportRange(client, range, cursor, writer));
+        for (PartitionRange range :
+            selectRanges(new PartitionRange(first, first + RANGE_SIZE - 1))) {
+          long cursor = exportMarkedRows(client, range, writer);
+          if (cursor != RANGE_END) {
+            workers.submit(() -> exportRange(client, range, cursor, writer));
+          }
         }
       }
       workers.awaitAll();
@@ -84,6 +95,25 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
+  }
+
+  private @Nullable Cutoff findPartialCutoff(LumenClient client) {
+    Instant time = selection.cutoffTime;
+    if (time == null) {
+      return null;
+    }
+    List<Cutoff> cutoffs =
+        client.callRouter(
+            router -> CompletableFuture.completedFuture(router.getCutoffs().listCutoffs()));
+    return cutoffs.stream()
+        .filter(it -> it.time() == time.getEpochSecond())
+        .filter(it -> it.storedState() == Cutoff.State.FAILED && it.hasResult())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private List<PartitionRange> selectRanges(PartitionRange range) {
+    return partialCutoff == null ? List.of(range) : partialCutoff.findReadableRanges(range);
   }
 
   @Override
@@ -145,7 +175,7 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
     if (page.cursor() != 0) {
       return page.cursor();
     }
-    finishedRangeCount.incrementAndGet();
+    finishedPartitionCount.addAndGet(range.getSize());
     return RANGE_END;
   }
 

@@ -161,6 +161,10 @@ final class ExportCommand implements Callable<Integer> {
     try (var source =
         new ClusterSource(connection::connectClient, selection, scanCount, transfer.retryTimeout)) {
       exportRecords(source, encoder);
+      String failure = source.findCutoffFailure();
+      if (failure != null) {
+        throw new CommandException("The export lacks some partitions, because " + failure);
+      }
     }
   }
 

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param storedState never {@code SCHEDULED}; see {@link #getState}
  * @param failure the cause of {@code FAILED}, and otherwise empty
  * @param recordCount the readings of a closed cut-off, and otherwise 0
- * @param attempts in the order of their partitions. Once it is closed they are final, and a failure
- *     removes only those whose records are lost.
+ * @param attempts in the order of their partitions. Once the closing has ended they are final. A
+ *     failed cut-off has those of the partitions that can be read.
  */
 public record Cutoff(
     long time,
@@ -72,6 +72,23 @@ public record Cutoff(
     return storedState == State.OPEN || storedState == State.CLOSING;
   }
 
+  /** Returns whether some or all partitions can be read. */
+  public boolean hasResult() {
+    return !isUnclosed() && !attempts.isEmpty();
+  }
+
+  /** Returns the parts of {@code range} that can be read, in order. */
+  public List<PartitionRange> findReadableRanges(PartitionRange range) {
+    return attempts.stream()
+        .map(Attempt::range)
+        .filter(it -> !isUnclosed() && it.first() <= range.last() && it.last() >= range.first())
+        .map(
+            it ->
+                new PartitionRange(
+                    Math.max(it.first(), range.first()), Math.min(it.last(), range.last())))
+        .toList();
+  }
+
   /** Returns whether it has failed without a result, and its time is after {@code unixSeconds}. */
   public boolean isRetryable(long unixSeconds) {
     return storedState == State.FAILED && attempts.isEmpty() && time > unixSeconds;
@@ -107,7 +124,7 @@ public record Cutoff(
         time, closeTime, createdEpoch, isDaily, State.CLOSED, "", readingCount, attempts);
   }
 
-  /** {@code readableAttempts} must be empty unless this cut-off was closed. */
+  /** {@code readableAttempts} are those whose whole result two homes have stored. */
   public Cutoff markFailed(String cause, List<Attempt> readableAttempts) {
     return new Cutoff(
         time, closeTime, createdEpoch, isDaily, State.FAILED, cause, 0, readableAttempts);

@@ -148,17 +148,13 @@ public final class RingChanges {
                 : member);
     if (joint.getKind() == Ring.Kind.RECOVERY) {
       markRecoveryEnd(metadata, joint.getEpoch());
-      failUnclosedCutoffs(metadata);
     }
     metadata.backoffs.removeIf(backoff -> isEndedByChange(backoff, joint));
     metadata.maintenanceWindows.removeIf(window -> !names.contains(window.name()));
     return buildStableRing(joint, remaining, metadata, true);
   }
 
-  /**
-   * A recovery may lose acknowledged writes, and a forced epoch may forget that of a closing, whose
-   * result clients have read.
-   */
+  /** A forced epoch may forget the epoch of a closing, whose result clients have read. */
   private static void failUnclosedCutoffs(MetadataBuilder metadata) {
     metadata.cutoffs = metadata.cutoffs.failUnclosed("'lumen recover' ran before it was closed");
   }

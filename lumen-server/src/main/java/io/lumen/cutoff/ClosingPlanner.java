@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Derives a cut-off's entry in the next epoch from the reports of a stable ring.
  *
  * <p>Invariant: a cut-off is closed only if two homes of each replica set have reported its whole
- * result in the epoch before. All else is policy, and a new attempt is always safe.
+ * result in the epoch before. Partitions that cannot get one fail no others. All else is policy,
+ * and a new attempt is always safe.
  */
 final class ClosingPlanner {
   private final ReportPoller reports;
@@ -38,40 +39,70 @@ final class ClosingPlanner {
     ring = reports.getRing();
   }
 
-  /** Returns the entry as failed if the reports show that records are lost, or else unchanged. */
-  Cutoff planFailure() {
+  /**
+   * Returns the entry as failed if the reports show that records are lost, or else unchanged. One
+   * that {@code isPast} its time, and so cannot be listed again, first closes its other partitions.
+   */
+  Cutoff planFailure(boolean isPast) {
+    if (!cutoff.isUnclosed()) {
+      return planLossOfResult();
+    }
     var lost = new BitSet();
     for (ReplicaSet set : ring.getReplicaSets()) {
       Map<Member, Entry> entries = reports.findEntries(set, cutoff.time());
-      BitSet missing = findHeldByFewer(set, entries.values(), Entry::resultPartitions, 1);
-      if (!cutoff.isUnclosed()) {
-        lost.or(entries.size() == Ring.RACK_COUNT ? missing : new BitSet());
-        continue;
-      }
       for (Map.Entry<Member, Entry> home : entries.entrySet()) {
         if (!home.getValue().failureCause().isEmpty()) {
           return cutoff.markFailed(
               home.getKey().name() + " " + home.getValue().failureCause(), List.of());
         }
       }
-      // A home that has not reported may vote.
-      int minVoteCount = ReplicaSet.QUORUM_SIZE - (Ring.RACK_COUNT - entries.size());
-      missing.and(findHeldByFewer(set, entries.values(), Entry::votingPartitions, minVoteCount));
-      if (!missing.isEmpty()) {
-        return cutoff.markFailed(describeAbstentions(entries, missing.nextSetBit(0)), List.of());
+      lost.or(findLostPartitions(set, entries));
+    }
+    return lost.isEmpty() || (isPast && lost.cardinality() < Partitions.COUNT)
+        ? cutoff
+        : cutoff.markFailed(describeAbstentions(lost.nextSetBit(0)), List.of());
+  }
+
+  /** Returns the partitions that have no result, and too few votes to compute one. */
+  private static BitSet findLostPartitions(ReplicaSet set, Map<Member, Entry> entries) {
+    // A home that has not reported may vote.
+    int minVoteCount = ReplicaSet.QUORUM_SIZE - (Ring.RACK_COUNT - entries.size());
+    return PartitionSets.intersect(
+        findHeldByFewer(set, entries.values(), Entry::resultPartitions, 1),
+        findHeldByFewer(set, entries.values(), Entry::votingPartitions, minVoteCount));
+  }
+
+  private Cutoff planLossOfResult() {
+    var lost = new BitSet();
+    for (ReplicaSet set : ring.getReplicaSets()) {
+      Map<Member, Entry> entries = reports.findEntries(set, cutoff.time());
+      if (entries.size() == Ring.RACK_COUNT) {
+        lost.or(findHeldByFewer(set, entries.values(), Entry::resultPartitions, 1));
       }
     }
     lost.and(PartitionSets.fromAttempts(cutoff.attempts()));
     return lost.isEmpty()
         ? cutoff
-        : cutoff.markFailed(
-            "no home has its records of %d partitions, the first being %d; the others can be read"
-                .formatted(lost.cardinality(), lost.nextSetBit(0)),
-            collectAttempts(
-                partition -> lost.get(partition) ? null : cutoff.findAttempt(partition)));
+        : failPartitions(
+            lost,
+            "no home has its records of %d partitions, the first being %d"
+                .formatted(lost.cardinality(), lost.nextSetBit(0)));
   }
 
-  private static String describeAbstentions(Map<Member, Entry> entries, int partition) {
+  private Cutoff failPartitions(BitSet lost, String cause) {
+    List<Attempt> readable =
+        collectAttempts(partition -> lost.get(partition) ? null : cutoff.findAttempt(partition));
+    int readableCount = PartitionSets.fromAttempts(readable).cardinality();
+    return cutoff.markFailed(
+        readable.isEmpty()
+            ? cause
+            : "%s; %d of %d partitions can be read"
+                .formatted(cause, readableCount, Partitions.COUNT),
+        readable);
+  }
+
+  private String describeAbstentions(int partition) {
+    Map<Member, Entry> entries = reports.findEntries(ring.getReplicaSet(partition), cutoff.time());
     return "two homes of partition %d lack its readings: %s"
         .formatted(
             partition,
@@ -81,10 +112,13 @@ final class ClosingPlanner {
                 .collect(Collectors.joining(", and ")));
   }
 
-  private static String describeAbstention(Entry entry) {
-    return entry.abstentionCause().isEmpty()
-        ? "found too few homes to copy them from"
-        : entry.abstentionCause();
+  private String describeAbstention(Entry entry) {
+    if (!entry.abstentionCause().isEmpty()) {
+      return entry.abstentionCause();
+    }
+    return ring.hasRecoveredSince(cutoff.createdEpoch())
+        ? "became a home when or after 'lumen recover' ran"
+        : "found too few homes to copy them from";
   }
 
   /** Returns the entry as closing, with new attempts where they are due, or as closed or failed. */
@@ -92,9 +126,16 @@ final class ClosingPlanner {
     @Nullable Attempt[] attempts = new Attempt[Partitions.COUNT];
     boolean isComplete = cutoff.storedState() == Cutoff.State.CLOSING;
     long readingCount = 0;
+    var lost = new BitSet();
+    List<String> causes = new ArrayList<>();
     for (ReplicaSet set : ring.getReplicaSets()) {
       Map<Member, Entry> entries = reports.findEntries(set, cutoff.time());
-      BitSet partitions = PartitionSets.fromRanges(set.ranges());
+      BitSet lostOfSet = findLostPartitions(set, entries);
+      if (!lostOfSet.isEmpty()) {
+        lost.or(lostOfSet);
+        causes.add(describeAbstentions(lostOfSet.nextSetBit(0)));
+      }
+      BitSet partitions = subtract(PartitionSets.fromRanges(set.ranges()), lostOfSet);
       List<Entry> holders =
           entries.values().stream()
               .filter(entry -> subtract(partitions, entry.resultPartitions()).isEmpty())
@@ -103,14 +144,16 @@ final class ClosingPlanner {
         readingCount += holders.getFirst().readingCounts().getOrDefault(set.index(), 0L);
         continue;
       }
-      isComplete = false;
       List<Member> owners =
           entries.keySet().stream()
               .filter(home -> Objects.requireNonNull(entries.get(home)).scarceResource().isEmpty())
               .toList();
       if (reports.isStalled(set) && entries.size() - owners.size() >= ReplicaSet.QUORUM_SIZE) {
-        return cutoff.markFailed(describeShortage(entries), List.of());
+        lost.or(partitions);
+        causes.add(describeShortage(entries));
+        continue;
       }
+      isComplete = false;
       BitSet due =
           reports.isStalled(set)
               ? findHeldByFewer(
@@ -123,7 +166,9 @@ final class ClosingPlanner {
       }
     }
     if (isComplete) {
-      return cutoff.markClosed(readingCount);
+      return lost.isEmpty()
+          ? cutoff.markClosed(readingCount)
+          : failPartitions(lost, causes.getFirst());
     }
     return cutoff.markClosing(
         collectAttempts(it -> attempts[it] != null ? attempts[it] : cutoff.findAttempt(it)));

@@ -86,15 +86,22 @@ public final class CutoffCoordinator {
     return poller;
   }
 
-  /** Lists a cut-off again that has failed before its time, once enough homes could vote. */
+  /**
+   * Lists a cut-off again before its time, once enough homes could vote: one that has failed, or
+   * one on which the new homes of a recovery do not vote.
+   */
   private static CutoffList planRetry(ReportPoller reports, long now) {
-    CutoffList list = reports.getRing().getCutoffs();
+    Ring ring = reports.getRing();
+    CutoffList list = ring.getCutoffs();
     for (Cutoff cutoff : list.cutoffs()) {
-      if (cutoff.isRetryable(now)) {
+      if (cutoff.isRetryable(now)
+          || (cutoff.storedState() == Cutoff.State.OPEN
+              && ring.hasRecoveredSince(cutoff.createdEpoch()))) {
         reports.pollPassively();
-        if (cutoff.isRetryable(reports.getMedianClock() + CutoffRequests.MIN_LISTING_LEAD_SECONDS)
+        long leadSeconds = cutoff.time() - Math.max(now, reports.getMedianClock());
+        if (leadSeconds > CutoffRequests.MIN_LISTING_LEAD_SECONDS
             && reports.hasQuorums(report -> report.highestTime() <= cutoff.time())) {
-          int epoch = reports.getRing().getEpoch() + 1;
+          int epoch = ring.getEpoch() + 1;
           return list.putCutoff(
               Cutoff.createOpen(cutoff.time(), cutoff.closeTime(), epoch, cutoff.isDaily()));
         }
@@ -114,7 +121,8 @@ public final class CutoffCoordinator {
             && isClosingDue(cutoff, list, reports.getMedianClock());
     reports.pollPassively();
     var planner = new ClosingPlanner(reports, cutoff);
-    Cutoff checked = planner.planFailure();
+    Cutoff checked =
+        planner.planFailure(now + CutoffRequests.MIN_LISTING_LEAD_SECONDS >= cutoff.time());
     return mayClose && checked.equals(cutoff) ? planner.planClosing() : checked;
   }
 

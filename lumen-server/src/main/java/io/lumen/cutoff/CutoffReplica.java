@@ -92,7 +92,7 @@ public final class CutoffReplica {
     return ring.mustCopy(set, set.findHome(context.getDiskId()));
   }
 
-  /** The end of a recovery fails every unclosed cut-off, so a recovery copies no open answers. */
+  /** A recovery copies no open answers, so only partitions that keep two homes can close. */
   private void planOpenTransfer(Ring ring, LocalCutoff local, ReplicaSet set) {
     if (local.hasOpenSpace() && ring.getKind() != Ring.Kind.RECOVERY) {
       BitSet partitions = PartitionSets.fromRanges(set.ranges());

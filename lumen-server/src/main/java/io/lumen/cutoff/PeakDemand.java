@@ -34,13 +34,12 @@ record PeakDemand(long peakCopyCount, long retainedCopyCount) {
       boolean isRotated = schedule != null && cutoff.isDaily();
       if (isRotated && cutoff.isUnclosed()) {
         intervals.add(new OpenInterval(cutoff.time(), Math.max(now, cutoff.closeTime())));
-      } else if (isRotated
-          ? cutoff.storedState() == Cutoff.State.FAILED && hasResult(cutoff)
-          : cutoff.isUnclosed() || hasResult(cutoff) || cutoff.isRetryable(now)) {
+      } else if (!isRotated
+          && (cutoff.isUnclosed() || cutoff.hasResult() || cutoff.isRetryable(now))) {
         permanentCount++;
       }
     }
-    long retainedCount = list.cutoffs().stream().filter(PeakDemand::hasResult).count();
+    long retainedCount = list.cutoffs().stream().filter(Cutoff::hasResult).count();
     if (schedule == null) {
       int closingCount = permanentCount > retainedCount ? 1 : 0;
       return new PeakDemand(permanentCount + closingCount, retainedCount);
@@ -60,10 +59,6 @@ record PeakDemand(long peakCopyCount, long retainedCopyCount) {
     }
     return new PeakDemand(
         permanentCount + schedule.keepCount() + countMaxOverlap(intervals) + 1, retainedCount);
-  }
-
-  private static boolean hasResult(Cutoff cutoff) {
-    return !cutoff.isUnclosed() && !cutoff.attempts().isEmpty();
   }
 
   private static long countMaxOverlap(List<OpenInterval> intervals) {

@@ -107,7 +107,7 @@ final class ReportBuilder {
     long retainedBytes =
         liveBytes
             + cutoffs.getAll().stream()
-                .filter(local -> !local.cutoff.isUnclosed() && !local.cutoff.attempts().isEmpty())
+                .filter(local -> local.cutoff.hasResult())
                 .mapToLong(
                     local ->
                         Math.max(countRecordBytes(local), local.cutoff.isDaily() ? liveBytes : 0))

@@ -5,6 +5,7 @@ import io.lumen.ring.CutoffList;
 import io.lumen.ring.CutoffSchedule;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Lists the cut-offs of a daily schedule, and drops the old ones.
@@ -34,7 +35,11 @@ final class SchedulePlanner {
             && reports.pollActively()
             && time - reports.getMedianClock() <= LEAD_SECONDS;
     CutoffList next = isDue ? listCutoff(time, reports.getMedianClock()) : list;
-    return dropOldest(dropOldest(next, Cutoff.State.CLOSED), Cutoff.State.FAILED);
+    // Those without a result are counted apart, and only once their times have certainly passed.
+    long passedTime = next.scheduledTime() - LEAD_SECONDS;
+    return dropOldest(
+        dropOldest(next, Cutoff::hasResult),
+        it -> !it.isUnclosed() && !it.hasResult() && it.time() <= passedTime);
   }
 
   /** A time that has passed is still exact on the homes that have stored no later reading. */
@@ -56,16 +61,8 @@ final class SchedulePlanner {
                 List.of()));
   }
 
-  /**
-   * Failed cut-offs are counted apart, so that they displace no closed one. Those of the last two
-   * listings stay too, because their times may be ahead.
-   */
-  private CutoffList dropOldest(CutoffList current, Cutoff.State state) {
-    List<Cutoff> daily =
-        current.cutoffs().stream()
-            .filter(it -> it.isDaily() && it.storedState() == state)
-            .filter(it -> !it.isRetryable(current.scheduledTime() - LEAD_SECONDS))
-            .toList();
+  private CutoffList dropOldest(CutoffList current, Predicate<Cutoff> filter) {
+    List<Cutoff> daily = current.cutoffs().stream().filter(Cutoff::isDaily).filter(filter).toList();
     return current.removeCutoffs(
         daily.subList(0, Math.max(0, daily.size() - schedule.keepCount()))::contains);
   }

@@ -7,12 +7,14 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.ring.ReplicaSet;
+import io.lumen.ring.Ring;
 import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.Admission.Verdict;
 import io.lumen.storage.BackgroundBudget;
 import io.lumen.storage.BackgroundBudget.Priority;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -136,7 +138,7 @@ final class Transfer {
       return;
     } else if (kind.fillsOpenSpace() && !local.hasOpenSpace()) {
       pendingPartitions.clear();
-    } else if (kind.fillsOpenSpace() && !environment.cutoffs().hasStoredLaterTime(local.cutoff)) {
+    } else if (kind.fillsOpenSpace() && hasAllAnswersLive()) {
       completePartitions(0, Positions.END);
     }
     int partition = pendingPartitions.nextSetBit(Positions.getPartition(position));
@@ -155,6 +157,13 @@ final class Transfer {
                 environment.budget().getStepBytes(), context.store.getCommitBufferBytes() / 16));
     fetch =
         new PageFetch(context, environment.links(), quorum.getSources(), request, this::checkPages);
+  }
+
+  /** After a recovery, the live records may lack acknowledged writes, so they give no new vote. */
+  private boolean hasAllAnswersLive() {
+    Ring ring = Objects.requireNonNull(context.currentRing.getRing());
+    return !environment.cutoffs().hasStoredLaterTime(local.cutoff)
+        && (kind == Kind.REFRESH_OPEN || !ring.hasRecoveredSince(local.cutoff.createdEpoch()));
   }
 
   private void finishPass() {

@@ -125,20 +125,25 @@ final class CutoffChecker implements NodeListener {
             Math.min(history.closingStartNanos, cluster.getSimulation().getNanos());
         values.inspectLiveRecords(node, cutoff.time());
       }
-      case CLOSED -> {
-        if (!history.wasClosed) {
-          history.wasClosed = true;
-          cluster.getRunningNodes().forEach(it -> values.inspectLiveRecords(it, cutoff.time()));
-        }
-      }
+      case CLOSED -> recordClosing(cutoff, history);
       case FAILED -> {
         Invariant.C4.check(
             history.hasFailed || isFailureAllowed(cutoff, history),
             "%s has failed, but its cause has not occurred",
             cutoff);
         history.hasFailed = true;
+        if (cutoff.hasResult()) {
+          recordClosing(cutoff, history);
+        }
       }
       default -> {}
+    }
+  }
+
+  private void recordClosing(Cutoff cutoff, History history) {
+    if (!history.wasClosed) {
+      history.wasClosed = true;
+      cluster.getRunningNodes().forEach(it -> values.inspectLiveRecords(it, cutoff.time()));
     }
   }
 

@@ -222,6 +222,16 @@ final class CutoffTraffic {
       Cutoff cutoff = ring.getCutoffs().findCutoff(time);
       if (cutoff != null && cutoff.storedState() == Cutoff.State.CLOSED) {
         checkClosedCutoff(time);
+      } else if (cutoff != null && cutoff.hasResult()) {
+        List<Meter> meters =
+            cluster.getMeters().getAll().stream()
+                .filter(it -> cutoff.isReadable(it.partition))
+                .toList();
+        Invariant.LIVENESS.check(
+            meters.isEmpty()
+                || cluster.join(readMeters(cluster.getClients().getFirst(), time, meters)),
+            "the remaining partitions of the cut-off at %d cannot be read",
+            time);
       } else {
         Invariant.LIVENESS.check(
             cutoff == null || cutoff.storedState() == Cutoff.State.FAILED,
