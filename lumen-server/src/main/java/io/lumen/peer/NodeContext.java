@@ -52,6 +52,7 @@ public final class NodeContext {
     seals = new Seals(store);
     deferredErasure = new DeferredErasure(store, currentRing);
     clocks = new PeerClocks(scheduler);
+    store.setArrivalClock(clocks::getArrivalUnixMillis);
     watermarks = new Watermarks(store, "watermarks");
     keyedWatermarks = new Watermarks(store, "keyed-watermarks");
 

@@ -1,6 +1,5 @@
 package io.lumen.storage;
 
-import io.lumen.network.Scheduler;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,7 @@ public final class ParallelAccess {
   private final LogCleaner cleaner;
   private final HighestTime highestTime;
   private final LiveTraffic liveTraffic;
-  private final Scheduler eventLoop;
+  private final IntSupplier receiveClock;
   private final List<RecordGroup> groups = new ArrayList<>();
   private final AtomicLong remainingWriteBytes = new AtomicLong();
   private final AtomicLong remainingHookedRecordCount = new AtomicLong();
@@ -59,7 +59,7 @@ public final class ParallelAccess {
       LogCleaner cleaner,
       HighestTime highestTime,
       LiveTraffic liveTraffic,
-      Scheduler eventLoop) {
+      IntSupplier receiveClock) {
     this.table = table;
     this.allocator = allocator;
     this.log = log;
@@ -69,7 +69,7 @@ public final class ParallelAccess {
     this.cleaner = cleaner;
     this.highestTime = highestTime;
     this.liveTraffic = liveTraffic;
-    this.eventLoop = eventLoop;
+    this.receiveClock = receiveClock;
   }
 
   /**
@@ -168,7 +168,7 @@ public final class ParallelAccess {
 
   /** Reads the clock on the calling thread. */
   int readReceiveTime() {
-    return Records.encodeReceiveTime(eventLoop.getUnixMillis());
+    return receiveClock.getAsInt();
   }
 
   long getOpenCommit() {

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,7 @@ public final class RecordStore implements AutoCloseable {
   private final RecordApplier applier;
   private final DisplacementLimit displacementLimit;
   private final ParallelAccess parallelAccess;
+  private LongSupplier arrivalClock;
   private boolean isClosed;
 
   private RecordStore(
@@ -117,6 +119,7 @@ public final class RecordStore implements AutoCloseable {
     applier = new RecordApplier(table, log, this::recordDelete);
     displacementLimit = new DisplacementLimit(table, applier, config);
     admission = new Admission(table, allocator, compactor, log, config);
+    arrivalClock = eventLoop::getUnixMillis;
     liveTraffic = new LiveTraffic(eventLoop::getNanos);
     parallelAccess =
         new ParallelAccess(
@@ -129,7 +132,7 @@ public final class RecordStore implements AutoCloseable {
             cleaner,
             highestTime,
             liveTraffic,
-            eventLoop);
+            this::readReceiveTime);
     scrubber =
         new LogScrubber(
             disk, config, eventLoop, directory, segments, log, cleaner, createBackgroundBudget());
@@ -355,6 +358,15 @@ public final class RecordStore implements AutoCloseable {
     return admission.createSuccessorSizeLimit(purpose);
   }
 
+  /** Sets the Unix milliseconds of clients' writes. Workers call {@code clock} during a phase. */
+  public void setArrivalClock(LongSupplier clock) {
+    arrivalClock = clock;
+  }
+
+  private int readReceiveTime() {
+    return Records.encodeReceiveTime(arrivalClock.getAsLong());
+  }
+
   /** Sets the highest generation to which a client's write may raise a key. Copies are exempt. */
   public void setGenerationLimit(long generation) {
     applier.setGenerationLimit(generation);
@@ -403,10 +415,7 @@ public final class RecordStore implements AutoCloseable {
 
   private int write(
       RecordBatch batch, boolean isClientWrite, ConflictRule rule, WriteResult[] results) {
-    int receiveTime =
-        isClientWrite
-            ? Records.encodeReceiveTime(eventLoop.getUnixMillis())
-            : RecordTable.KEEP_RECEIVE_TIME;
+    int receiveTime = isClientWrite ? readReceiveTime() : RecordTable.KEEP_RECEIVE_TIME;
     int rejectedCount = applier.applyBatch(batch, receiveTime, rule, results);
     highestTime.addTime(applier.getHighestTimeOfBatch());
     cleaner.onRecordsAppended();

@@ -153,6 +153,19 @@ class WriterTimeTest extends RawRecordFixture {
     assertThat(inspectRecord(getNode(0), KEY).getVersion(0)).isEqualTo(KeyVersion.NEVER_WRITTEN);
   }
 
+  /** A cut-off takes the earliest time that any home has for a version. */
+  @Test
+  void homeWhoseClockIsBehindDoesNotBackdateADeletion() {
+    getNode(0).setClockOffsetMillis(-45_000);
+    runForSeconds(1);
+
+    saveRecords(new RecordList().addDeletion(KEY, 1));
+
+    assertThat(listHomes(KEY))
+        .extracting(home -> inspectRecord(home, KEY).getReceiveTime(0))
+        .allSatisfy(time -> assertThat(time).isBetween(startSeconds, startSeconds + 2));
+  }
+
   @Test
   void correctedClocksOfCoReplicasCountWithoutAHandshake() {
     List<SimulatedNode> coReplicas = List.of(getNode(1), getNode(2));
