@@ -7,11 +7,11 @@ Status: fixed, with a limit.
 **Cause.** `BacklogFactory` checked for expiry before it truncated the epoch history.
 
 **Fix.** It now checks afterwards. That order alone is not enough: Kafka's epoch cache begins at the log's start, so the leader reports that start for every earlier divergence. Such an answer counts as a loss from offset 0.
-Filtered records and markers after the last delivered record have no epoch of their own, so an offset's history now also names the leader under which they were read. The format is unchanged.
+Filtered records and markers after the last delivered record have no epoch of their own, so an offset's history now also names the epoch of the last of them. The format is unchanged.
+A first version named the current leader's epoch. Kafka removes an empty epoch, so a lost one could not be told from that, and two unclean elections hid the loss.
 
 **Cost.** A log that diverges exactly at its start is reported without a loss. So, once, can be an offset of 0.4.0 that has only filtered records since an election, if its last delivered record has expired.
 
 **Limits.** A new log that starts exactly at the committed offset gives the same answers as a clean election followed by expiry. If it starts above, the reported range omits the reused offsets; the model test found that, and the message now says so.
-By reading, a second unclean election can hide the first if only filtered records were read between them.
 
-**Tests.** `SinkRebalanceTest.expiryOfTheRecordsOfAnUncleanElectionFailsTheTask`, `expiryOfFilteredRecordsAfterCleanElectionsIsNoLoss`, `SinkDeliveryModelTest.skipsNoRecordAfterUncleanElections`.
+**Tests.** `SinkRebalanceTest.expiryOfTheRecordsOfAnUncleanElectionFailsTheTask`, `expiryAfterALostEpochOfOnlyFilteredRecordsFailsTheTask`, `expiryOfFilteredRecordsAfterCleanElectionsIsNoLoss`, `SinkDeliveryModelTest.skipsNoRecordAfterUncleanElections`.

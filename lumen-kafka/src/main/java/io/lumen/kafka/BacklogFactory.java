@@ -56,14 +56,12 @@ final class BacklogFactory {
         state.leaderEpoch() > 0
             ? catalog.fetchEpochEnd(partition, state.leaderEpoch() - 1)
             : new EpochEnd(EpochHistory.UNKNOWN_EPOCH, 0);
-    history.assignEpochs(state.leaderEpoch(), previousEpochEnd);
-    history.addLeaderEpoch(state.leaderEpoch(), nextOffset);
+    var log = new LeaderLog(state.leaderEpoch(), previousEpochEnd);
+    nextOffset = Math.max(nextOffset, state.startOffset());
+    history.assignEpochs(log.getEpochBefore(nextOffset), previousEpochEnd);
+    history.addUndeliveredEpoch(log.getEpochBefore(nextOffset), nextOffset);
     var backlog =
-        new PartitionBacklog(
-            scope,
-            history,
-            new LeaderLog(state.leaderEpoch(), previousEpochEnd),
-            scope.createOffset(Math.max(nextOffset, state.startOffset()), history));
+        new PartitionBacklog(scope, history, log, scope.createOffset(nextOffset, history));
     if (hasExpiredRecords && !expiredRecords.isSkipEnabled()) {
       backlog.freezeOffset(start);
     }
@@ -85,7 +83,8 @@ final class BacklogFactory {
     } else if (committedEndOffset < nextOffset
         && committedEpoch != EpochHistory.UNKNOWN_EPOCH
         && committedEpoch < state.leaderEpoch()) {
-      commonEndOffset = catalog.fetchEpochEnd(partition, committedEpoch).endOffset();
+      EpochEnd end = catalog.fetchEpochEnd(partition, committedEpoch);
+      commonEndOffset = end.epoch() == committedEpoch ? end.endOffset() : committedEndOffset;
     }
     if (commonEndOffset >= nextOffset) {
       return nextOffset;

@@ -294,6 +294,9 @@ final class BatchWriter {
       // Full homes cause TIMEOUT for a key that only one of them stores.
       isRefusedForRoom &= outcome != Outcome.UNAVAILABLE;
     }
+    if (failedRecords.size() < outcomes.size()) {
+      batch.reportProgress();
+    }
     batch.retainRecords(failedRecords);
     boolean isPromptRefusal =
         nowNanos - startNanos < MAX_REFUSAL_NANOS && !outcomes.contains(Outcome.TIMEOUT);

@@ -26,22 +26,23 @@ final class ConnectRequirements {
   private static final Set<String> LOSSY_CONVERTERS =
       Set.of("Json", "JsonSchema", "Boolean", "Short", "Integer", "Long", "Float", "Double");
 
-  /** A consumer setting whose default in Connect is the first of the {@code safeValues}. */
-  private record ConsumerRule(String name, List<String> safeValues, String hazard) {}
+  /** A consumer setting whose default in Connect is the {@code safeValue}. */
+  private record ConsumerRule(String name, String safeValue, String hazard) {}
 
   private static final List<ConsumerRule> CONSUMER_RULES =
       List.of(
           new ConsumerRule(
               "enable.auto.commit",
-              List.of("false"),
+              "false",
               "the consumer would commit records that are not stored"),
           new ConsumerRule(
               "auto.offset.reset",
-              List.of("earliest", "none"),
-              "the consumer would skip records when its offset is out of range"),
+              "earliest",
+              "the consumer would skip records, or fail the task, when its offset is missing or out"
+                  + " of range. The sink reports expired records by itself"),
           new ConsumerRule(
               "group.protocol",
-              List.of("classic"),
+              "classic",
               "with that protocol, Connect fails a task in an ordinary rebalance"));
 
   private ConnectRequirements() {}
@@ -124,13 +125,12 @@ final class ConnectRequirements {
     Map<String, String> violations = new LinkedHashMap<>();
     for (ConsumerRule rule : CONSUMER_RULES) {
       Object value = settings.getConsumerSettings().get(rule.name());
-      if (value != null
-          && rule.safeValues().stream().noneMatch(value.toString().trim()::equalsIgnoreCase)) {
+      if (value != null && !rule.safeValue().equalsIgnoreCase(value.toString().trim())) {
         String name = "consumer.override." + rule.name();
         violations.put(
             name,
             "Set %s=%s. The connector or its worker sets it to %s, and %s"
-                .formatted(name, rule.safeValues().get(0), value, rule.hazard()));
+                .formatted(name, rule.safeValue(), value, rule.hazard()));
       }
     }
     return violations;

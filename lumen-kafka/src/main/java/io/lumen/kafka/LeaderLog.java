@@ -7,6 +7,13 @@ package io.lumen.kafka;
  */
 record LeaderLog(int leaderEpoch, TopicCatalog.EpochEnd previousEpochEnd) {
   /**
+   * Returns an epoch that has records, and whose log contains every offset below {@code offset}.
+   */
+  int getEpochBefore(long offset) {
+    return offset > previousEpochEnd.endOffset() ? leaderEpoch : previousEpochEnd.epoch();
+  }
+
+  /**
    * Returns whether a record may belong to this log. A consumer delivers other records if it had
    * prefetched them before the election, or if it still fetches from the deposed leader.
    */

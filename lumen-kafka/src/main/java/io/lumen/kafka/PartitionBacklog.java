@@ -1,5 +1,7 @@
 package io.lumen.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -157,7 +159,7 @@ final class PartitionBacklog {
     for (PendingBatch batch : batches) {
       offset = Math.min(offset, batch.getRecords().get(0).source().originalKafkaOffset());
     }
-    history.addLeaderEpoch(state.leaderEpoch(), offset);
+    history.addUndeliveredEpoch(requireNonNull(log).getEpochBefore(offset), offset);
     checkedOffset = scope.createOffset(offset, history);
     return true;
   }

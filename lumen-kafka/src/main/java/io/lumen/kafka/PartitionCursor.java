@@ -115,12 +115,16 @@ final class PartitionCursor {
 
   /**
    * Adds evicted records to the gaps of each replica set that has no blocked batch. An earlier
-   * replay would only fill the set with refused records again. Those that a stall may have caused
-   * include overwrites, so they are also added once the set is in {@code recoveredSets}.
+   * replay would only fill the set with refused records again, unless the set is in {@code
+   * acceptingSets}; that starts a replay, but does not interrupt one. Records that a stall may have
+   * caused include overwrites, so they are also added once the set is in {@code recoveredSets}.
    */
-  void requeueEvictedOffsets(IntPredicate isSetBlocked, BitSet recoveredSets) {
-    requeueOffsets(evictedOffsetsBySet, isSetBlocked.negate());
-    requeueOffsets(stalledOffsetsBySet, isSetBlocked.negate().or(recoveredSets::get));
+  void requeueEvictedOffsets(
+      IntPredicate isSetBlocked, BitSet acceptingSets, BitSet recoveredSets) {
+    IntPredicate isSetReady =
+        isSetBlocked.negate().or(set -> acceptingSets.get(set) && !gapsBySet.containsKey(set));
+    requeueOffsets(evictedOffsetsBySet, isSetReady);
+    requeueOffsets(stalledOffsetsBySet, isSetReady.or(recoveredSets::get));
   }
 
   private void requeueOffsets(

@@ -46,6 +46,10 @@ final class PendingBatch {
     return records;
   }
 
+  int getRingPartition() {
+    return ringPartition;
+  }
+
   /** Returns a new batch of the same topic partition. */
   PendingBatch createSibling(List<PendingRecord> siblingRecords) {
     return new PendingBatch(backlog, buffer, siblingRecords);
@@ -74,7 +78,7 @@ final class PendingBatch {
       buffer.addWindowBytes(newHeapBytes - heapBytes);
     }
     if (isBlocked() && remainingRecords.isEmpty()) {
-      buffer.addBlockedBatches(ringPartition, -1);
+      buffer.removeBlockedBatch(this);
     }
     heapBytes = newHeapBytes;
     records = remainingRecords;
@@ -106,6 +110,13 @@ final class PendingBatch {
     return false;
   }
 
+  /** Call it before {@link #retainRecords} if an attempt has finished any record. */
+  void reportProgress() {
+    if (isBlocked()) {
+      buffer.markAccepting(ringPartition);
+    }
+  }
+
   private static boolean isUnanswered(Outcome outcome) {
     return outcome == Outcome.TIMEOUT || outcome == Outcome.UNAVAILABLE;
   }
@@ -126,7 +137,7 @@ final class PendingBatch {
     boolean wasBlocked = isBlocked();
     backoffNanos = Math.min(Math.max(2 * backoffNanos, MIN_BACKOFF_NANOS), MAX_BACKOFF_NANOS);
     if (isBlocked() && !wasBlocked) {
-      buffer.addBlockedBatches(ringPartition, 1);
+      buffer.addBlockedBatch(this);
     }
     retryNanos = nowNanos + backoffNanos;
   }
@@ -135,8 +146,8 @@ final class PendingBatch {
    * Call it when every record may have been refused for lack of room. Full nodes refuse new keys
    * for hours but take overwrites, so such records must not fill their replica set. Those of a
    * blocked batch are left in Kafka beyond a limit. Beyond twice that limit, so are those that were
-   * promptly refused twice beside a blocked batch. At least one blocked record of the set stays,
-   * and its success starts the replay.
+   * promptly refused twice beside a blocked batch. One record of the set's oldest blocked batch
+   * stays, and its success starts the replay.
    *
    * @return the number of evicted records
    */
@@ -149,7 +160,7 @@ final class PendingBatch {
         || buffer.getStalledBytes(setIndex) <= limitBytes) {
       return 0;
     }
-    int keptCount = isBlocked() && blockedCount == 1 ? 1 : 0;
+    int keptCount = isBlocked() && buffer.isOldestBlockedBatch(this) ? 1 : 0;
     List<PendingRecord> evictedRecords = records.subList(keptCount, records.size());
     for (PendingRecord record : evictedRecords) {
       backlog

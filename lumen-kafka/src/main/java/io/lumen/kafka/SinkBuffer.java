@@ -3,6 +3,9 @@ package io.lumen.kafka;
 import io.lumen.client.LumenClient;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Divides a task's heap for unacknowledged records. New writes share a window. A write that failed
@@ -20,8 +23,10 @@ final class SinkBuffer {
   private final long capacityBytes;
   private final long[] stalledBytesByPartition = new long[LumenClient.PARTITION_COUNT];
   private final long[] blockedCountByPartition = new long[LumenClient.PARTITION_COUNT];
+  private final Set<PendingBatch> blockedBatches = new LinkedHashSet<>();
   private final BitSet fullSets = new BitSet();
   private final BitSet recoveredSets = new BitSet();
+  private final BitSet acceptingSets = new BitSet();
   private int[] setIndexes = new int[LumenClient.PARTITION_COUNT];
   private long[] stalledBytesBySet = new long[1];
   private long[] blockedCountBySet = new long[1];
@@ -68,7 +73,26 @@ final class SinkBuffer {
     stalledBytesBySet[setIndexes[ringPartition]] += byteCount;
   }
 
-  void addBlockedBatches(int ringPartition, int batchCount) {
+  void addBlockedBatch(PendingBatch batch) {
+    blockedBatches.add(batch);
+    addBlockedCount(batch.getRingPartition(), 1);
+  }
+
+  void removeBlockedBatch(PendingBatch batch) {
+    blockedBatches.remove(batch);
+    addBlockedCount(batch.getRingPartition(), -1);
+  }
+
+  /** Returns whether {@code batch} has been blocked for longer than any other of its set. */
+  boolean isOldestBlockedBatch(PendingBatch batch) {
+    int setIndex = getSetIndex(batch.getRingPartition());
+    return blockedBatches.stream()
+        .filter(it -> getSetIndex(it.getRingPartition()) == setIndex)
+        .findFirst()
+        .equals(Optional.of(batch));
+  }
+
+  private void addBlockedCount(int ringPartition, int batchCount) {
     blockedCountByPartition[ringPartition] += batchCount;
     blockedCountBySet[setIndexes[ringPartition]] += batchCount;
   }
@@ -79,7 +103,7 @@ final class SinkBuffer {
   }
 
   boolean hasBlockedBatches() {
-    return Arrays.stream(blockedCountBySet).anyMatch(count -> count > 0);
+    return !blockedBatches.isEmpty();
   }
 
   /** Notes that a stall of the replica set has ended. */
@@ -89,8 +113,22 @@ final class SinkBuffer {
 
   /** Returns the replica sets that have recovered since the previous call. */
   BitSet takeRecoveredSets() {
-    var sets = (BitSet) recoveredSets.clone();
-    recoveredSets.clear();
+    return takeSets(recoveredSets);
+  }
+
+  /** Notes that the replica set has accepted a record of a blocked batch. */
+  void markAccepting(int ringPartition) {
+    acceptingSets.set(setIndexes[ringPartition]);
+  }
+
+  /** Returns the replica sets that have accepted such a record since the previous call. */
+  BitSet takeAcceptingSets() {
+    return takeSets(acceptingSets);
+  }
+
+  private static BitSet takeSets(BitSet source) {
+    var sets = (BitSet) source.clone();
+    source.clear();
     return sets;
   }
 

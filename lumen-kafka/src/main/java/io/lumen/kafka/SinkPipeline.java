@@ -222,6 +222,7 @@ final class SinkPipeline {
     }
     buffer.updateFullSets();
     boolean isStarted = isConnected && partitions.finishPoll(client.getClusterId());
+    BitSet acceptingSets = buffer.takeAcceptingSets();
     BitSet recoveredSets = buffer.takeRecoveredSets();
     partitions
         .getBacklogs()
@@ -229,7 +230,9 @@ final class SinkPipeline {
             (partition, backlog) -> {
               PartitionCursor cursor = backlog.getCursor();
               cursor.requeueEvictedOffsets(
-                  setIndex -> buffer.getBlockedBatchCount(setIndex) > 0, recoveredSets);
+                  setIndex -> buffer.getBlockedBatchCount(setIndex) > 0,
+                  acceptingSets,
+                  recoveredSets);
               cursor
                   .planSeek(nowNanos, buffer.getFullSets())
                   .ifPresent(offset -> context.offset(partition, offset));

@@ -33,6 +33,7 @@ class ConnectRequirementsTest {
     "consumer.override.isolation.level, read_uncommitted",
     "consumer.override.enable.auto.commit, true",
     "consumer.override.auto.offset.reset, latest",
+    "consumer.override.auto.offset.reset, none",
     "consumer.override.auto.offset.reset, by_duration:PT1H",
     "consumer.override.group.protocol, CONSUMER",
     "errors.tolerance, all",

@@ -134,7 +134,7 @@ class SinkDeliveryModelTest {
         long generation = 0;
         if (random.nextInt(40) == 0) {
           timestamp += random.nextBoolean() ? 0 : random.nextLong(HOURS.toMillis(1));
-          generation = timestamp + DAYS.toMillis(1) + MINUTES.toMillis(random.nextInt(-5, 6));
+          generation = timestamp + DAYS.toMillis(1) + MINUTES.toMillis(random.nextInt(-150, 150));
         }
         for (int index = 0; index < 2; index++) {
           log.add(new Entry(nextId, timestamp, generation, isFiltered));
@@ -145,7 +145,7 @@ class SinkDeliveryModelTest {
 
     private void expireRecords() {
       if (!log.isEmpty()) {
-        long offset = (log.size() - 1 - random.nextInt(60)) | 1;
+        long offset = (log.size() - 1L - random.nextInt(60)) | 1;
         catalog.earliestOffset = Math.max(catalog.earliestOffset, offset);
       }
     }

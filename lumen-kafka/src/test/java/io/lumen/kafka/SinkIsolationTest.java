@@ -40,6 +40,9 @@ class SinkIsolationTest {
   private static final int BUFFER_BYTES = 2_000_000;
   private static final int MAX_POLL_BYTES = POLL_RECORDS * 1_000;
 
+  /** The records of 10 s. */
+  private static final int EARLY_RECORD_COUNT = 10_000 / POLL_MILLIS * POLL_RECORDS / 10;
+
   enum Health {
     HEALTHY,
     /** Answers one write in 200 ms. */
@@ -50,7 +53,9 @@ class SinkIsolationTest {
     FULL,
     /** Stores every record, but always has an unanswered write. */
     LATE,
-    TIMING_OUT
+    TIMING_OUT,
+    /** Refuses the latest {@link #EARLY_RECORD_COUNT} records, as if their times were ahead. */
+    BEHIND_WRITER
   }
 
   private FakeTaskContext context;
@@ -215,6 +220,17 @@ class SinkIsolationTest {
     } else {
       assertThatThrownBy(this::assertCatchesUp).hasMessageContaining("lastOffset=49999");
     }
+  }
+
+  @Test
+  void evictedRecordsAreStoredWhileEveryNewRecordIsRefusedAtFirst() {
+    Arrays.fill(healthBySet, Health.BEHIND_WRITER);
+
+    runPolls(6_000, POLL_RECORDS / 10);
+
+    assertThat(pipeline.getMetrics().getDeferredTotal()).isPositive();
+    assertThat(committedOffset).isGreaterThan(endOffset - 4 * EARLY_RECORD_COUNT);
+    assertCatchesUp();
   }
 
   @Test
@@ -393,6 +409,10 @@ class SinkIsolationTest {
           }
         }
         case TIMING_OUT -> completeWrite(write, Outcome.TIMEOUT);
+        case BEHIND_WRITER ->
+            completeWrite(
+                write,
+                it -> it < endOffset - EARLY_RECORD_COUNT ? Outcome.SAVED : Outcome.OVERLOADED);
         case UNRESPONSIVE -> {}
         case FULL -> completeWrite(write, it -> isNewKey(it) ? refusalOutcome : Outcome.SAVED);
       }

@@ -484,6 +484,19 @@ class SinkRebalanceTest {
     assertStartFails("lastOffset=119");
   }
 
+  @Test
+  void expiryAfterALostEpochOfOnlyFilteredRecordsFailsTheTask() {
+    storeTwoEpochs();
+    electLeader(150);
+    commitFilteredRecords(FIRST, 200);
+
+    context.epochsByOffset.remove(150L);
+    context.startEpoch(250);
+    catalog.earliestOffset = 170;
+
+    assertStartFails("lastOffset=169");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void expiryOfFilteredRecordsAfterCleanElectionsIsNoLoss(int electionCount) {
@@ -497,7 +510,11 @@ class SinkRebalanceTest {
     catalog.earliestOffset = 170;
 
     startPipeline();
+    assertSeeksTo(170);
 
+    commitFilteredRecords(FIRST, 200);
+    context.startEpoch(200);
+    startPipeline();
     assertSeeksTo(170);
   }
 
