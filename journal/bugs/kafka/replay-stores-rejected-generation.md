@@ -12,9 +12,10 @@ Such a record now waits, like a refused new key, if the clock will allow it with
 **Still open.** A record that is further ahead is a dead letter, and a replay after its time stores it. By then it equals, byte for byte, a valid record that was produced later,
 so only a stored list of rejections could tell them apart. Waiting without limit was rejected: one timestamp of 2090 would stop its partition's offset for good, and a wrong generation would always be stored.
 
-**Cost.** A generation over a day after its record's timestamp, or a time over a minute after it, is now a dead letter even if the clock has passed it. A waiting record delays its partition's offset.
+**Cost.** A generation over a day after its record's timestamp, or a time over 30 minutes after it, is now a dead letter even if the clock has passed it. A time less far ahead is now stored late, instead of rejected. A waiting record delays its partition's offset.
 
 **Tests.** `ReadingConverterTest.limitsTheGenerationAndTheTimeByTheRecordsTimestamp`, `SinkPipelineTest.recordThatIsValidByItsTimestampWaitsForTheClockAndDelaysNoOther`, and `SinkDeliveryModelTest`:
 no record is both stored and a dead letter. `SinkPipelineTest.replayStoresADeadLetterWhoseTimestampWasHoursAhead` shows the open case.
 
 **What failed.** The first build called `Generations` directly. Every unit test passed, but the plugin's shaded client relocates that class, so each real task failed. It now calls `LumenClient.checkClock`.
+The first limit for the time was the client's minute. The script of [clock-skew-stops-sink](clock-skew-stops-sink.md) showed that a producer's clock 130 s behind the stated times then made every reading a dead letter.

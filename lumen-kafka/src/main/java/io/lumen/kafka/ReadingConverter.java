@@ -14,6 +14,9 @@ final class ReadingConverter {
 
   static final String GENERATION_HEADER = "lumen-generation";
 
+  /** Allows for a producer's slow clock, but not for a wrong time zone. */
+  private static final long MAX_TIME_LEAD_SECONDS = 30 * 60;
+
   private final NumberExtractor sequences;
   private final @Nullable NumberExtractor times;
   private final NumberExtractor headerGenerations =
@@ -81,13 +84,19 @@ final class ReadingConverter {
   /** By the present clock alone, a replay would store a record that was rejected before. */
   private static void checkTimestamp(PendingRecord record) {
     Long timestamp = record.source().timestamp();
-    if (timestamp != null) {
-      try {
-        LumenClient.checkClock(record.generation(), record.time(), timestamp);
-      } catch (IllegalArgumentException e) {
-        throw new DataException(
-            "With the record's Kafka timestamp as the clock, the " + e.getMessage(), e);
-      }
+    if (timestamp == null) {
+      return;
+    }
+    try {
+      LumenClient.checkClock(record.generation(), 0, timestamp);
+    } catch (IllegalArgumentException e) {
+      throw new DataException(
+          "With the record's Kafka timestamp as the clock, the " + e.getMessage(), e);
+    }
+    if (record.time() > timestamp / 1000 + MAX_TIME_LEAD_SECONDS) {
+      throw new DataException(
+          "The time must be at most %d s after the record's Kafka timestamp (%d Unix seconds), but is %d"
+              .formatted(MAX_TIME_LEAD_SECONDS, timestamp / 1000, record.time()));
     }
   }
 

@@ -236,7 +236,7 @@ class ReadingConverterTest {
   @Test
   void limitsTheGenerationAndTheTimeByTheRecordsTimestamp() {
     long maxGeneration = TIMESTAMP_MILLIS + Duration.ofDays(1).toMillis();
-    long maxTime = TIMESTAMP_MILLIS / 1000 + 60;
+    long maxTime = TIMESTAMP_MILLIS / 1000 + 1800;
     assertThat(convertGeneration("{}", Map.of("lumen-generation", "" + maxGeneration)))
         .isEqualTo(maxGeneration);
     assertThat(convertTime("field", Map.of("time", maxTime))).isEqualTo(maxTime);
@@ -247,7 +247,7 @@ class ReadingConverterTest {
         .withMessageContainingAll("Kafka timestamp", "generation");
     assertThatExceptionOfType(DataException.class)
         .isThrownBy(() -> convertTime("field", Map.of("time", maxTime + 1)))
-        .withMessageContainingAll("Kafka timestamp", "60 s");
+        .withMessageContainingAll("Kafka timestamp", "1800 s");
   }
 
   /** A {@link DataException} would make every record a dead letter. */
