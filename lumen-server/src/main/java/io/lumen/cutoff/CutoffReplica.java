@@ -225,7 +225,7 @@ public final class CutoffReplica {
     } else {
       futureTimeRepair.startPassIfDue();
       ByteSink report = reports.createReport(stepCount).encode();
-      context.committer.runWhenFlushed(report.getSize(), () -> call.reply(report.toBuffer()));
+      context.committer.runWhenFlushed(report, () -> call.reply(report.toBuffer()));
     }
   }
 }

@@ -33,7 +33,7 @@ record CutoffReport(
       long requiredBytes = (long) (copyCount * copyMemoryBytes);
       long wholeCopyCount = (long) Math.ceil(copyCount);
       if (requiredBytes > freeMemoryBytes) {
-        return "lacks the memory for %d more copies of its records: requiredBytes=%d, availableBytes=%d; raise its --memory-limit, or keep fewer cut-offs"
+        return "lacks the memory for %d more copies of its records: requiredBytes=%d, availableBytes=%d; raise its --memory-limit or its heap, or keep fewer cut-offs"
             .formatted(wholeCopyCount, requiredBytes, freeMemoryBytes);
       } else if (wholeCopyCount > diskCopyCount) {
         return "lacks the disk space for %d more copies of its records: fittingCopyCount=%d; free space, or keep fewer cut-offs"

@@ -123,9 +123,13 @@ final class ReportBuilder {
     }
     long maxBytes = store.getSpaces().getMaxMemoryBytes();
     long usableBytes = maxBytes - maxBytes / MEMORY_MARGIN_DIVISOR;
+    long freeBytes = usableBytes - estimateMemoryBytes(retainedBytes);
+    // Memory counts as free only for the copies whose indexes the heap holds.
+    long copyBytes = Math.max(1, estimateMemoryBytes(liveBytes));
+    long heapCopyCount =
+        store.getSpaces().computeMaxCopyCount()
+            - cutoffs.getAll().stream().filter(local -> local.cutoff.hasResult()).count();
     return new CutoffReport.Capacity(
-        estimateMemoryBytes(liveBytes),
-        Math.max(0, usableBytes - estimateMemoryBytes(retainedBytes)),
-        diskCopyCount);
+        copyBytes, Math.max(0, Math.min(freeBytes, heapCopyCount * copyBytes)), diskCopyCount);
   }
 }

@@ -63,6 +63,6 @@ public final class Acceptor {
             ? state
             : new AcceptorState(epoch, state.promisedBallot(), 0, new byte[0]);
     ByteSink reply = reported.encode(new ByteSink().putBoolean(isGranted));
-    context.committer.runWhenFlushed(reply.getSize(), () -> call.reply(reply.toBuffer()));
+    context.committer.runWhenFlushed(reply, () -> call.reply(reply.toBuffer()));
   }
 }

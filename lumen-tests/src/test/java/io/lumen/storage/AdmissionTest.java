@@ -102,7 +102,7 @@ class AdmissionTest {
   private int fill(Purpose purpose) {
     int initialCount = meterCount;
     while (write(List.of(createReading(meterCount, 1, VALUE_BYTES)), purpose)) {
-      meterCount++;
+      assertThat(++meterCount).as("keys that a limited store admits").isLessThan(50_000);
     }
     return meterCount - initialCount;
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.storage.RecordStore;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -89,11 +90,16 @@ class DisplacedRecordsTest {
   }
 
   private void runWithBoundedCommits(BooleanSupplier condition) {
+    Map<RecordStore, Long> writtenBytesByStore = new HashMap<>();
     script.runUntil(
         () -> {
           for (SimulatedNode node : script.cluster.getRunningNodes()) {
             RecordStore store = getStore(node);
-            assertThat(store.getUncommittedBytes()).isLessThan(2 * store.getCommitBufferBytes());
+            long writtenBytes = store.getWrittenBytes();
+            assertThat(writtenBytes - writtenBytesByStore.getOrDefault(store, writtenBytes))
+                .as("the size of a commit")
+                .isLessThan(2 * store.getCommitBufferBytes());
+            writtenBytesByStore.put(store, writtenBytes);
           }
           return condition.getAsBoolean();
         });
