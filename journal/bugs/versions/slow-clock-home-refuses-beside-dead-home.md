@@ -2,7 +2,8 @@
 
 Status: fixed for clocks that differ by up to a day.
 
-**Found by** an independent tester (a model). One clock was 5 minutes behind, and 80 of 80 writes with a time ended as `TIMEOUT`.
+**Found by** two independent testers (models); the other report was `slow-home-beside-dead-home-refuses-readings`.
+One clock was 5 minutes behind, and 80 of 80 writes with a time ended as `TIMEOUT`.
 
 **Cause.** The restarted home knew only one other clock, and so used its own.
 

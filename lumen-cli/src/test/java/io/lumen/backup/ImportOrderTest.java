@@ -218,6 +218,14 @@ class ImportOrderTest {
     assertThat(target.listVersions()).isEqualTo(Map.of("k", "0:5"));
   }
 
+  /** An expected failure, which passes while a cluster does not store the origin of a row. */
+  @Test
+  void unconvertedRowOfAnEarlierImportWinsSilently() throws IOException {
+    importVersions(false, List.of("0:9000 unconverted"));
+
+    assertThat(listCounts(importVersions(false, List.of("0:5")))).containsExactly(0L, 1L, 0L);
+  }
+
   @ParameterizedTest
   @CsvSource({"0:9000, 1:5", "1:5, 0:9000", "1:5, 2:1", "2:1, 1:5"})
   void pipeKeepsItsFirstRowAndReportsTheOther(String first, String second) throws IOException {
