@@ -6,7 +6,9 @@ import io.lumen.history.Operation.Kind;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -52,6 +54,11 @@ final class KeyChecker {
   private final RunningMaximum acknowledged = new RunningMaximum();
   private final RunningMaximum lowerBounds = new RunningMaximum();
 
+  /** The lowest versions that the outcomes have reported as stored. */
+  private final RunningMaximum reported = new RunningMaximum();
+
+  private final Map<KeyVersion, Operation> savedWritesByVersion = new HashMap<>();
+
   /** With {@code hasExistingData}, a version below all that the history writes may appear. */
   KeyChecker(List<Operation> operations, boolean hasExistingData, Reporter reporter) {
     this.operations =
@@ -71,6 +78,7 @@ final class KeyChecker {
     if (operation.kind().isMutation() && operation.hasGeneration()) {
       checkOutcome(operation, lowerBound);
       raiseLowerBound(operation, operation.version());
+      recordOutcome(operation);
     } else if (operation.kind() == Kind.SILENT && !operation.version().hasReading()) {
       checkOmission(operation);
     } else if (candidates.isEmpty()) {
@@ -79,6 +87,7 @@ final class KeyChecker {
       KeyVersion lowest = candidates.ceiling(lowerBound);
       if (lowest != null) {
         raiseLowerBound(operation, lowest);
+        checkReportedVersion(operation, candidates.last());
       } else {
         reportOldVersion(operation, candidates.last(), lowerBound);
       }
@@ -93,6 +102,26 @@ final class KeyChecker {
     lowerBounds.addVersion(operation.endNanos(), version);
     if (operation.kind().isMutation()) {
       acknowledged.addVersion(operation.endNanos(), version);
+    }
+  }
+
+  private void recordOutcome(Operation mutation) {
+    reported.addVersion(
+        mutation.endNanos(), mutation.outcome().computeMinStoredVersion(mutation.version()));
+    if (mutation.kind() == Kind.WRITE && mutation.outcome() == Outcome.SAVED) {
+      Operation first = savedWritesByVersion.putIfAbsent(mutation.version(), mutation);
+      if (first != null && first.valueHash() != mutation.valueHash()) {
+        reporter.report(Rule.OUTCOME, mutation, "another value of this version is SAVED");
+      }
+    }
+  }
+
+  /** {@code highest} is the highest version that {@code answer} can stand for. */
+  private void checkReportedVersion(Operation answer, KeyVersion highest) {
+    KeyVersion minVersion = reported.getVersionBefore(answer.startNanos());
+    if (minVersion.isAbove(highest)) {
+      reporter.report(
+          Rule.OUTCOME, answer, "an outcome had reported at least %s".formatted(minVersion));
     }
   }
 
@@ -188,6 +217,8 @@ final class KeyChecker {
     NavigableSet<KeyVersion> candidates = sentVersions.findCandidates(newest);
     if (!candidates.isEmpty() && lowerBound.isAbove(candidates.last())) {
       reporter.report(Rule.P2, newest, "no replica holds " + lowerBound);
+    } else if (!candidates.isEmpty()) {
+      checkReportedVersion(newest, candidates.last());
     }
   }
 }

@@ -10,7 +10,7 @@ public enum Rule {
   P8("the replicas are equal at the end"),
   V3("STALE_GENERATION needs a higher generation, and is certain once that is stored"),
   VALUE("every version that appears was sent, with that value"),
-  OUTCOME("SAVED, SUPERSEDED and CONFLICT agree with the other writes"),
+  OUTCOME("outcomes agree with the other writes and with later reads"),
   REVIVAL("a deleted or reset reading never appears again"),
   SILENT("a listing has exactly the keys whose reading is old enough"),
   AVAILABILITY("enough writes and reads succeed");

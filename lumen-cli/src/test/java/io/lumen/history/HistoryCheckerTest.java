@@ -50,6 +50,12 @@ class HistoryCheckerTest {
           stale write is saved       | OUTCOME | 0 1 write 2 b SAVED; 2 3 write 1 a SAVED
           newest write is superseded | OUTCOME | 0 1 write 1 a SUPERSEDED; 2 3 write 2 b SAVED
           refusal supersedes         | OUTCOME | 0 1 write 2 b UNAVAILABLE; 2 3 write 1 a SUPERSEDED
+          two values are saved       | OUTCOME | 0 2 write 1 a SAVED; 1 3 write 1 b SAVED
+          superseded write is read   | OUTCOME | 0 1 write 2 b TIMEOUT; 2 3 write 1 a SUPERSEDED; 4 5 read 1 a OK
+          superseded delete is read  | OUTCOME | 0 1 write 2 b TIMEOUT; 2 3 delete 1 0 SUPERSEDED; 4 5 read -1 0 OK
+          stale write is read        | OUTCOME | 0 1 reset 32:none 0 TIMEOUT; 2 3 write 1 a STALE_GENERATION; 4 5 read 1 a OK
+          stale write is stored      | OUTCOME | 0 1 reset 32:none 0 TIMEOUT; 2 3 write 1 a STALE_GENERATION; 4 5 inspect 1 0 OK
+          superseding write is read  |         | 0 1 write 2 b TIMEOUT; 2 3 write 1 a SUPERSEDED; 4 5 read 2 b OK
           duplicate conflicts        | OUTCOME | 0 1 write 1 a SAVED; 2 3 write 1 a CONFLICT
           deleted and written again  |         | 0 1 write 1 a SAVED; 2 3 delete -1 0 SAVED; 4 5 read -1 0 OK; 6 7 write 1 a SUPERSEDED; 6 7 write 2 b SAVED; 8 9 read 2 b OK
           deleted on every replica   |         | 0 1 write 1 a SAVED; 2 3 delete 1 0 SAVED; 4 5 inspect -1 0 OK

@@ -83,6 +83,16 @@ public record KeyVersion(long generation, long sequence, boolean isDeleted)
     return compareTo(other) > 0;
   }
 
+  /** Returns the lowest version that replaces this one. */
+  KeyVersion computeSuccessor() {
+    if (hasReading()) {
+      return new KeyVersion(generation, sequence, true);
+    }
+    return sequence == Long.MAX_VALUE
+        ? new KeyVersion(generation + 1, Records.ABSENT, false)
+        : new KeyVersion(generation, sequence + 1, false);
+  }
+
   @Override
   public int compareTo(KeyVersion other) {
     int order = Long.compare(generation, other.generation);

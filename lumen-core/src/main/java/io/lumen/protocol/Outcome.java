@@ -32,9 +32,28 @@ public enum Outcome {
     return description;
   }
 
-  /** Returns whether this sequence or a higher one is durable on two homes. */
+  /**
+   * Returns whether this sequence or a higher one is durable on two homes. Only {@link #SAVED} says
+   * that the written value was accepted.
+   */
   public boolean isAcknowledged() {
     return this == SAVED || this == SUPERSEDED;
+  }
+
+  /**
+   * Returns the lowest version that a quorum can hold once a write of {@code written} has ended
+   * with this outcome. No later read returns less.
+   *
+   * @hidden
+   */
+  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+  public KeyVersion computeMinStoredVersion(KeyVersion written) {
+    return switch (this) {
+      case SAVED, CONFLICT -> written;
+      case SUPERSEDED -> written.computeSuccessor();
+      case STALE_GENERATION -> new KeyVersion(written.generation() + 1, Records.ABSENT, false);
+      case UNAVAILABLE, OVERLOADED, TIMEOUT -> KeyVersion.NEVER_WRITTEN;
+    };
   }
 
   /** Returns whether this is {@link #UNAVAILABLE} or {@link #OVERLOADED}: nothing was applied. */

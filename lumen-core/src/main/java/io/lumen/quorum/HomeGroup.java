@@ -146,6 +146,15 @@ public final class HomeGroup {
     return findMask(peer -> peer.isUnresponsive(refreshNanos));
   }
 
+  /** The same for the homes that have owed a reply, and sent none, for over {@code limitNanos}. */
+  int findSilentMask(long limitNanos) {
+    return findMask(peer -> peer.getLink().getSilenceNanos(refreshNanos) > limitNanos);
+  }
+
+  long getRefreshNanos() {
+    return refreshNanos;
+  }
+
   private int getFullMask() {
     return findMask(PeerState::isFull);
   }

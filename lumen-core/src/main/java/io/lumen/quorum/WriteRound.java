@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * lists its exceptions: pairs of an int16 index and an outcome byte. A record that a home had no
  * room for is listed as OVERLOADED, and has no vote from that home. Nor has one that is listed with
  * {@link OutcomeCodes#UNDECIDED}.
+ *
+ * <p>Invariant: a client's record is SUPERSEDED or STALE_GENERATION only if a quorum holds the
+ * version that this stands for, so that every later read finds it.
  */
 public final class WriteRound extends Round {
   /** Receives the outcomes of a batch. An outcome may be repeated. */
@@ -42,14 +45,20 @@ public final class WriteRound extends Round {
     default void onPartialConflict(int index, Outcome outcome) {
       onOutcome(index, outcome);
     }
+
+    /** A quorum has acknowledged a client's record, but no quorum agrees on its outcome. */
+    default void onDisputedOutcome(int index) {}
   }
 
   private final OutcomeListener listener;
   private final RequestMetrics metrics;
   private final int recordCount;
+  private final long startNanos;
 
   /** The homes were asked to refuse new keys. */
   private final boolean isOverwrite;
+
+  private final boolean isClientWrite;
 
   /** Null while every record is SAVED at every voter. */
   private @Nullable Exceptions exceptions;
@@ -62,9 +71,20 @@ public final class WriteRound extends Round {
 
   private boolean hasRefusedRecord;
 
-  /** For each record, its outcome so far, and the homes with no room, no verdict or CONFLICT. */
+  /** No vote is expected from a home that has been silent for longer. */
+  private long maxSilenceNanos = PeerState.UNRESPONSIVE_NANOS;
+
+  /**
+   * For each record, its outcome so far, and the homes with no room, no verdict, CONFLICT,
+   * SUPERSEDED or STALE_GENERATION.
+   */
   private record Exceptions(
-      Outcome[] outcomes, byte[] fullMasks, byte[] undecidedMasks, byte[] conflictMasks) {
+      Outcome[] outcomes,
+      byte[] fullMasks,
+      byte[] undecidedMasks,
+      byte[] conflictMasks,
+      byte[] supersededMasks,
+      byte[] staleMasks) {
     int getUndecidedMask(int index) {
       return undecidedMasks[index];
     }
@@ -79,7 +99,9 @@ public final class WriteRound extends Round {
       OutcomeListener listener) {
     super(homes, fence, listener);
     this.recordCount = recordCount;
+    startNanos = homes.getRefreshNanos();
     isOverwrite = type == FrameType.OVERWRITE;
+    isClientWrite = isOverwrite || type == FrameType.REPLICATE;
     this.metrics = metrics;
     this.listener = listener;
   }
@@ -97,10 +119,23 @@ public final class WriteRound extends Round {
     }
   }
 
-  /** After a quorum of votes, only refused records remain, and they need a further vote. */
+  /**
+   * After a quorum of votes, only refused or disputed records remain, which need a further vote.
+   */
   @Override
   public boolean canSucceed() {
-    return super.canSucceed() && (getPendingMask() & ~homes.findUnresponsiveMask()) != 0;
+    return super.canSucceed() && expectsFurtherVote();
+  }
+
+  private boolean expectsFurtherVote() {
+    return (getPendingMask() & ~homes.findSilentMask(maxSilenceNanos)) != 0;
+  }
+
+  /** A read can replace the vote, so a home may take only a little longer than the quorum did. */
+  private boolean tryAwaitFurtherVote() {
+    long elapsedNanos = homes.getRefreshNanos() - startNanos;
+    maxSilenceNanos = Math.min(maxSilenceNanos, elapsedNanos + Coordinator.STALL_NANOS);
+    return expectsFurtherVote();
   }
 
   @Override
@@ -113,6 +148,8 @@ public final class WriteRound extends Round {
       exceptions =
           new Exceptions(
               new Outcome[recordCount],
+              new byte[recordCount],
+              new byte[recordCount],
               new byte[recordCount],
               new byte[recordCount],
               new byte[recordCount]);
@@ -133,6 +170,10 @@ public final class WriteRound extends Round {
       Outcome outcome = OutcomeCodes.decodeOutcome(code);
       if (outcome == Outcome.CONFLICT) {
         exceptions.conflictMasks()[index] |= (byte) (1 << homeIndex);
+      } else if (outcome == Outcome.SUPERSEDED) {
+        exceptions.supersededMasks()[index] |= (byte) (1 << homeIndex);
+      } else if (outcome == Outcome.STALE_GENERATION) {
+        exceptions.staleMasks()[index] |= (byte) (1 << homeIndex);
       }
       if (outcome == Outcome.OVERLOADED) {
         exceptions.fullMasks()[index] |= (byte) (1 << homeIndex);
@@ -246,11 +287,19 @@ public final class WriteRound extends Round {
       int verdictMask = mask & ~exceptions.getUndecidedMask(index);
       if (hasQuorumWithRoom(verdictMask, fullMask)) {
         Outcome outcome = exceptions.outcomes()[index];
-        if (outcome == Outcome.CONFLICT
-            || hasQuorumWithRoom(verdictMask & ~exceptions.conflictMasks()[index], fullMask)) {
-          listener.onOutcome(index, outcome);
-        } else {
+        Outcome agreedOutcome =
+            needsAgreement(outcome)
+                ? findAgreedOutcome(exceptions, index, verdictMask & ~fullMask)
+                : outcome;
+        if (outcome != Outcome.CONFLICT
+            && !hasQuorumWithRoom(verdictMask & ~exceptions.conflictMasks()[index], fullMask)) {
           listener.onPartialConflict(index, outcome);
+        } else if (agreedOutcome != null) {
+          listener.onOutcome(index, agreedOutcome);
+        } else if (tryAwaitFurtherVote()) {
+          isComplete = false;
+        } else {
+          listener.onDisputedOutcome(index);
         }
       } else if (hasQuorumWithRoom(mask, fullMask)) {
         listener.onUndecided(index);
@@ -269,6 +318,26 @@ public final class WriteRound extends Round {
     } else if (getPendingMask() == 0) {
       endWithoutQuorum();
     }
+  }
+
+  private boolean needsAgreement(Outcome outcome) {
+    return isClientWrite && (outcome == Outcome.SUPERSEDED || outcome == Outcome.STALE_GENERATION);
+  }
+
+  /**
+   * Returns the outcome that a quorum of {@code voterMask} supports, or null. A version that a
+   * quorum lacks was not acknowledged before the write began, so it need not be reported.
+   */
+  private @Nullable Outcome findAgreedOutcome(Exceptions votes, int index, int voterMask) {
+    int staleMask = voterMask & votes.staleMasks()[index];
+    int higherMask = staleMask | (voterMask & votes.supersededMasks()[index]);
+    if (homes.isQuorum(staleMask)) {
+      return Outcome.STALE_GENERATION;
+    } else if (homes.isQuorum(higherMask) && homes.isQuorum(voterMask & ~staleMask)) {
+      return Outcome.SUPERSEDED;
+    }
+    int savedMask = voterMask & ~higherMask & ~votes.conflictMasks()[index];
+    return homes.isQuorum(savedMask) ? Outcome.SAVED : null;
   }
 
   private boolean hasQuorumWithRoom(int voteMask, int fullMask) {

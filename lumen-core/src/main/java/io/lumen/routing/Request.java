@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntConsumer;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +42,15 @@ abstract sealed class Request {
 
     /** Called once the record at {@code index} has its outcome. */
     void onRecordFinished(int index);
+  }
+
+  /** Decides records of one write by reading their keys. */
+  interface Resolver {
+    /** Takes a record that lacks a quorum, and may have to be sent again. */
+    void addUndecided(int index);
+
+    /** Takes a record that has a quorum, but no outcome. */
+    void addAcknowledged(int index);
   }
 
   /** The offset, the outcome and the key hash of a record. */
@@ -174,8 +183,8 @@ abstract sealed class Request {
     /** Null unless the {@link WriteSequencer} orders it. */
     @Nullable Order order;
 
-    /** Takes the index of each undecided record. It is null for another router's request. */
-    @Nullable IntConsumer undecidedListener;
+    /** Set before any record is sent. */
+    @Nullable Resolver resolver;
 
     private final Outcome[] outcomes;
 
@@ -254,9 +263,9 @@ abstract sealed class Request {
 
     /** Passes a record that only a read can decide to its resolver, or ends it for its sender. */
     void markUndecided(int index) {
-      if (undecidedListener != null) {
+      if (origin == Origin.CALLER) {
         markIndeterminate(index);
-        undecidedListener.accept(index);
+        Objects.requireNonNull(resolver).addUndecided(index);
         return;
       }
       if (undecidedIndexes == null) {
@@ -264,6 +273,12 @@ abstract sealed class Request {
       }
       undecidedIndexes.set(index);
       finishRecord(index, Outcome.TIMEOUT);
+    }
+
+    /** Passes a record that a quorum has acknowledged with different outcomes to its resolver. */
+    void markAcknowledged(int index) {
+      markIndeterminate(index);
+      Objects.requireNonNull(resolver).addAcknowledged(index);
     }
 
     Outcome[] getOutcomes() {

@@ -132,8 +132,6 @@ public final class Router {
         new Request.Write(
             records, outcomes, Request.Origin.CALLER, startNanos, config.timeoutNanos());
     request.isAwaited = isAwaited;
-    request.undecidedListener =
-        new UndecidedRecords(environment, plainOperations, dispatcher, request);
     return lifeCycle.runIfWritable(
         records, () -> submitOwn(request, shrinkListener, () -> outcomes));
   }
@@ -377,8 +375,11 @@ public final class Router {
     } else {
       unflushedCount++;
       environment.pacer().requestFlush();
-      if (request instanceof Request.Write write && write.origin == Request.Origin.CALLER) {
-        sequencer.addRequest(write);
+      if (request instanceof Request.Write write) {
+        write.resolver = new UndecidedRecords(environment, plainOperations, dispatcher, write);
+        if (write.origin == Request.Origin.CALLER) {
+          sequencer.addRequest(write);
+        }
       }
       dispatcher.addRequest(request);
     }

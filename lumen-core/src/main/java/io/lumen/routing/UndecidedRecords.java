@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +17,19 @@ import org.jspecify.annotations.Nullable;
  * stored version does not stand for a record in a cut-off, so it decides the outcome only below the
  * feature level that has cut-offs.
  *
+ * <p>A record that a quorum has acknowledged with different outcomes is not sent again. It gets the
+ * outcome that the read implies, whose result is on a quorum.
+ *
  * <p>Invariant: a home may have applied the earlier attempt, so every failure is TIMEOUT.
  */
-final class UndecidedRecords implements IntConsumer {
+final class UndecidedRecords implements Request.Resolver {
   private final RouterEnvironment environment;
   private final Scheduler scheduler;
   private final PlainOperations operations;
   private final Dispatcher dispatcher;
   private final Request.Write request;
   private @Nullable BitSet waitingIndexes;
+  private @Nullable BitSet acknowledgedIndexes;
 
   UndecidedRecords(
       RouterEnvironment environment,
@@ -40,9 +43,16 @@ final class UndecidedRecords implements IntConsumer {
     scheduler = environment.scheduler();
   }
 
+  @Override
+  public void addAcknowledged(int index) {
+    acknowledgedIndexes = Objects.requireNonNullElseGet(acknowledgedIndexes, BitSet::new);
+    acknowledgedIndexes.set(index);
+    addUndecided(index);
+  }
+
   /** Reads the record's key in a task of its own, because the dispatcher is not reentrant. */
   @Override
-  public void accept(int index) {
+  public void addUndecided(int index) {
     if (waitingIndexes == null) {
       waitingIndexes = new BitSet();
       scheduler.execute(this::readWaitingKeys);
@@ -86,6 +96,10 @@ final class UndecidedRecords implements IntConsumer {
   /** Returns the outcome that the version on a quorum implies, or null to send the record again. */
   private @Nullable Outcome findOutcome(int index, RecordList stored, int storedIndex) {
     Outcome impliedOutcome = request.findImpliedOutcome(index, stored, storedIndex);
+    if (acknowledgedIndexes != null && acknowledgedIndexes.get(index)) {
+      // Only a recovery that has lost the record leaves a lower version.
+      return Objects.requireNonNullElse(impliedOutcome, Outcome.TIMEOUT);
+    }
     boolean hasGenerationLevel = environment.getFeatureLevel() >= Versions.GENERATION_LEVEL;
     if (impliedOutcome == Outcome.CONFLICT || (impliedOutcome != null && !hasGenerationLevel)) {
       return impliedOutcome;

@@ -91,6 +91,13 @@ final class WriteBatch extends Batch {
     }
 
     @Override
+    public void onDisputedOutcome(int index) {
+      if (takeRequest(getSlot(index)) instanceof Request.Write request) {
+        request.markAcknowledged(getIndex(getSlot(index)));
+      }
+    }
+
+    @Override
     public void onUndecided(int index) {
       if (takeRequest(getSlot(index)) instanceof Request.Write request) {
         request.markUndecided(getIndex(getSlot(index)));

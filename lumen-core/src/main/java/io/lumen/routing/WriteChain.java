@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  *       value, or a lower version and no cover. So the first open write is never held.
  *   <li>It is also held while an earlier, lower one is open that may end as CONFLICT. Homes that
  *       got that value after the higher version would take it into a cut-off as a late reading.
- *   <li>The outcome that a write's first cover implies replaces the verdict SUPERSEDED, if a later
- *       write may have caused that.
+ *   <li>The outcome that a write's first cover implies replaces the verdict SUPERSEDED only if a
+ *       later, higher write has been sent. A cover that implies STALE_GENERATION is on a quorum.
  *   <li>A write with a quorum finishes after the earlier ones that are not lower, and takes account
  *       of their outcomes, because it may have passed them.
  * </ol>
@@ -66,9 +67,6 @@ final class WriteChain extends KeyTable.Owner {
     /** Whether it was held for another value of its version. */
     private boolean hasRival;
 
-    /** Whether it has stopped holding higher writes before its verdict. */
-    private boolean hasReleasedHigherWrites;
-
     private boolean isResent;
 
     private @Nullable Outcome verdict;
@@ -91,6 +89,10 @@ final class WriteChain extends KeyTable.Owner {
     void markSent() {
       if (!hasAttempt()) {
         sentEndSerial = nextSerial;
+        // No write can overtake one whose outcome depends on its cover before that exists.
+        if (coveredEndSerial > 0) {
+          recordSentVersion(serial, version);
+        }
       }
     }
 
@@ -116,7 +118,7 @@ final class WriteChain extends KeyTable.Owner {
     }
 
     private boolean mayBeOvertaken() {
-      return hasReleasedHigherWrites && coveredOutcome != null;
+      return coveredOutcome != null && getHighestSentAfter(serial).isAbove(version);
     }
 
     private boolean mayConflict() {
@@ -248,7 +250,6 @@ final class WriteChain extends KeyTable.Owner {
       if (entry.mayConflict() && !isAboveConflicting(entry)) {
         lowestConflicting = entry;
       }
-      entry.hasReleasedHigherWrites |= !entry.needsCover() && !entry.mayConflict();
     }
   }
 
@@ -262,6 +263,9 @@ final class WriteChain extends KeyTable.Owner {
 
   /** Whether it is in its sequencer's queue for {@link #advanceWrites}. */
   boolean isQueued;
+
+  /** The sent writes that are above all later ones, so the versions fall as the serials rise. */
+  private final TreeMap<Long, KeyVersion> sentVersionsBySerial = new TreeMap<>();
 
   private long nextSerial;
   private int heldCount;
@@ -300,6 +304,25 @@ final class WriteChain extends KeyTable.Owner {
       openWrites.addEntry(entry);
     }
     return entry;
+  }
+
+  private void recordSentVersion(long serial, KeyVersion version) {
+    if (version.isAbove(getHighestSentAfter(serial))) {
+      long firstSerial = entries.get(0).serial;
+      sentVersionsBySerial.headMap(firstSerial).clear();
+      for (var earlier = sentVersionsBySerial.lowerEntry(serial);
+          earlier != null && !earlier.getValue().isAbove(version);
+          earlier = sentVersionsBySerial.lowerEntry(serial)) {
+        sentVersionsBySerial.remove(earlier.getKey());
+      }
+      sentVersionsBySerial.put(serial, version);
+    }
+  }
+
+  /** Returns the highest version among the sent writes that were added after {@code serial}. */
+  private KeyVersion getHighestSentAfter(long serial) {
+    var later = sentVersionsBySerial.higherEntry(serial);
+    return later == null ? KeyVersion.NEVER_WRITTEN : later.getValue();
   }
 
   boolean isEmpty() {
@@ -418,6 +441,12 @@ final class WriteChain extends KeyTable.Owner {
 
   long getDeadlineNanos() {
     return entries.get(entries.size() - 1).request.deadlineNanos;
+  }
+
+  /** Returns whether {@code stored} would make a write stale, and so must be a durable result. */
+  boolean needsDurableCover(RecordList stored) {
+    long generation = stored.getGeneration(0);
+    return entries.stream().anyMatch(it -> !hasCover(it) && it.version.generation() < generation);
   }
 
   /** {@link #advanceWrites} must follow. */

@@ -144,32 +144,44 @@ final class WriteSequencer {
   }
 
   /** Each key has its own request, so that it waits for no other key. They share frames. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The last stage only schedules a task.
   private void startCovers(CoverQueue queue) {
     while (queue.activeCount < MAX_COVERS_PER_SET && !queue.waitingChains.isEmpty()) {
       WriteChain chain = removeFirst(queue.waitingChains);
       if (needsCover(chain)) {
         queue.activeCount++;
-        RecordList key = chain.createReadKey();
-        if (environment.getFeatureLevel() >= Versions.GENERATION_LEVEL) {
-          ValueLimits.setCoverFlag(key.getBuffer(), key.getOffset(0));
-        }
-        long endSerial = chain.startCover();
-        operations
-            .read(key, chain.getDeadlineNanos())
-            .thenAccept(
-                read ->
-                    environment
-                        .scheduler()
-                        .execute(() -> finishCover(queue, chain, endSerial, read)));
+        readCover(
+            queue,
+            chain,
+            chain.startCover(),
+            environment.getFeatureLevel() < Versions.GENERATION_LEVEL);
       }
     }
   }
 
-  private void finishCover(CoverQueue queue, WriteChain chain, long endSerial, ReadResult read) {
+  @SuppressWarnings("FutureReturnValueIgnored") // The last stage only schedules a task.
+  private void readCover(CoverQueue queue, WriteChain chain, long endSerial, boolean isDurable) {
+    RecordList key = chain.createReadKey();
+    if (!isDurable) {
+      ValueLimits.setCoverFlag(key.getBuffer(), key.getOffset(0));
+    }
+    operations
+        .read(key, chain.getDeadlineNanos())
+        .thenAccept(
+            read ->
+                environment
+                    .scheduler()
+                    .execute(() -> finishCover(queue, chain, endSerial, isDurable, read)));
+  }
+
+  private void finishCover(
+      CoverQueue queue, WriteChain chain, long endSerial, boolean isDurable, ReadResult read) {
     LumenException failure = read.findFailure(0, 1);
     if (failure != null) {
       chain.failCover(endSerial, failure.getOutcome());
+    } else if (!isDurable && chain.needsDurableCover(read.records())) {
+      read.records().release();
+      readCover(queue, chain, endSerial, true);
+      return;
     } else if (!chain.isEmpty()) {
       chain.finishCover(endSerial, read.records());
       markChanged(chain);

@@ -27,8 +27,8 @@ import java.util.stream.LongStream;
  * <p>That reads every record's header. So listings run one after another, in short steps with a
  * delay between them, and no number of dashboards can stall the event loop.
  *
- * <p>Invariant: a reply with status OK is a vote on each listed version. Every step has passed the
- * epoch fence, and the versions are durable when they are sent.
+ * <p>Invariant: a reply with status OK is a vote on each key of its interval. Every step has passed
+ * the epoch fence, and all versions that it has seen are durable when the reply is sent.
  */
 public final class SilentLister {
   /** A node with live traffic spreads a listing of its whole table over this time, if it can. */
@@ -128,6 +128,7 @@ public final class SilentLister {
         return true;
       }
       runScanStep();
+      requireCommit();
       boolean isComplete =
           end == to
               || ((++stepCount >= MAX_STEPS_PER_LISTING || reply.isFull()) && reply.canEndAt(end));
@@ -192,12 +193,12 @@ public final class SilentLister {
       stepMatchCount++;
       if (filter.matchesKey(buffer, offset)) {
         reply.addVersion(buffer, offset);
-        requireCommit(commit);
       }
     }
 
-    private void requireCommit(long commit) {
-      requiredCommit = Math.max(requiredCommit, commit);
+    /** A version that is not listed may have replaced a silent one, so it must be durable too. */
+    private void requireCommit() {
+      requiredCommit = context.store.getPendingCommit();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.lumen.resp;
 
+import io.lumen.client.LumenException;
 import io.lumen.gateway.Backend;
 import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
@@ -66,6 +67,9 @@ final class CommandPipeline {
   private KeyOrder keyOrder = NO_KEYS;
 
   private final OverlappedWrites overlappedWrites = new OverlappedWrites();
+
+  /** Null unless the first unanswered command has one. */
+  private @Nullable RepeatedRead repeatedRead;
 
   private long group;
 
@@ -378,7 +382,7 @@ final class CommandPipeline {
   void writeReplies(ReplyWriter writer) {
     removeDoneRuns();
     for (Run run = commandRuns.peekFirst();
-        run != null && run.state == Run.State.DONE;
+        run != null && run.state == Run.State.DONE && !awaitsRepeatedRead(run);
         run = commandRuns.peekFirst()) {
       commandRuns.removeFirst();
       lastRepliedGroup = run.group;
@@ -397,6 +401,24 @@ final class CommandPipeline {
     if (keyOrder.tryShrink()) {
       shrinkCommandQueues();
     }
+  }
+
+  /** Returns whether the first command, which is of {@code run}, must wait for a second read. */
+  private boolean awaitsRepeatedRead(Run run) {
+    if (repeatedRead == null && !run.isWrite && !overlappedWrites.isEmpty()) {
+      int recordCount = commandEntries.peekInt() >>> COMMAND_BITS;
+      repeatedRead = run.findOutdatedKeys(recordCount, keyOrder, overlappedWrites);
+      if (repeatedRead != null) {
+        repeatedRead.start(account.backend, () -> commandRuns, overlappedWrites, onProgress);
+      }
+    }
+    if (repeatedRead != null && repeatedRead.isDone()) {
+      if (repeatedRead.getFailure() instanceof LumenException failure) {
+        run.failNextCommand(failure);
+      }
+      repeatedRead = null;
+    }
+    return repeatedRead != null;
   }
 
   private void shrinkCommandQueues() {

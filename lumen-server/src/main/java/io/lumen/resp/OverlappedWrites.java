@@ -3,6 +3,8 @@ package io.lumen.resp;
 import static java.util.Objects.requireNonNull;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -13,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets a read see the earlier writes of its connection although it ran concurrently with them.
  * Replies are written in order, so those writes have their outcomes by the read's reply, which is
- * the highest version among the read's result, which may be a tombstone, and the acknowledged
- * writes. The result covers all that was acknowledged before the read began, and an acknowledged
- * write is durable on a quorum, so no later read returns less. See
- * journal/decisions/resp-hot-keys.md.
+ * the highest version among the read's result, which may be a tombstone, and the SAVED writes. The
+ * result covers all that was acknowledged before the read began, and a SAVED write is durable on a
+ * quorum, so no later read returns less. See journal/decisions/resp-hot-keys.md.
+ *
+ * <p>A rejected write may never have been stored. It only gives a lower bound on the reply's
+ * version, below which the key needs a {@link RepeatedRead}.
  *
  * <p>It holds a value only while its key has a registered read, whose reservation covers that.
  */
@@ -25,6 +29,8 @@ final class OverlappedWrites {
   private static final class Entry {
     /** Each list has one record. */
     final Map<ByteBuffer, RecordList> newestWritesByKey = new HashMap<>();
+
+    final Map<ByteBuffer, KeyVersion> minVersionsByKey = new HashMap<>();
 
     int readCount;
   }
@@ -40,7 +46,34 @@ final class OverlappedWrites {
     entriesByKeyHash.computeIfAbsent(keyHash, _ -> new Entry()).readCount++;
   }
 
-  /** Copies an acknowledged write if it is the newest of a key that is registered. */
+  /** Takes account of a write's outcome if its key is registered. */
+  void recordOutcome(int keyHash, RecordList records, int index, Outcome outcome) {
+    if (outcome == Outcome.SAVED) {
+      recordWrite(keyHash, records, index);
+    } else if (outcome != Outcome.TIMEOUT
+        && !outcome.isRefusal()
+        && entriesByKeyHash.get(keyHash) instanceof Entry entry) {
+      entry.minVersionsByKey.merge(
+          ByteBuffer.wrap(records.getKey(index)),
+          outcome.computeMinStoredVersion(records.getVersion(index)),
+          (left, right) -> left.isAbove(right) ? left : right);
+    }
+  }
+
+  /** Returns whether a registered read would reply with less than an outcome has reported. */
+  boolean isOutdated(int keyHash, RecordList result, int index) {
+    Entry entry = requireNonNull(entriesByKeyHash.get(keyHash));
+    if (entry.minVersionsByKey.isEmpty()) {
+      return false;
+    }
+    ByteBuffer key = ByteBuffer.wrap(result.getKey(index));
+    KeyVersion minVersion = entry.minVersionsByKey.getOrDefault(key, KeyVersion.NEVER_WRITTEN);
+    RecordList newest = entry.newestWritesByKey.get(key);
+    return minVersion.isAbove(result.getVersion(index))
+        && (newest == null || minVersion.isAbove(newest.getVersion(0)));
+  }
+
+  /** Copies a record that a quorum has stored if it is the newest of a key that is registered. */
   void recordWrite(int keyHash, RecordList records, int index) {
     Entry entry = entriesByKeyHash.get(keyHash);
     if (entry == null) {

@@ -51,6 +51,7 @@ final class Run {
   private Map<Integer, KeyVersion> storedVersionsByIndex = Map.of();
 
   private @Nullable ReadResult result;
+  private @Nullable LumenException nextCommandFailure;
   private int repliedCount;
   private int mergedCount;
 
@@ -120,10 +121,39 @@ final class Run {
       if (mergedCount < overlapIndexes.size() && overlapIndexes.getInt(mergedCount) == index) {
         mergedCount++;
         mergeRead(keyHash, index, writes);
-      } else if (isWrite && outcomes[index].isAcknowledged()) {
-        writes.recordWrite(keyHash, records, index);
+      } else if (isWrite) {
+        writes.recordOutcome(keyHash, records, index, outcomes[index]);
       }
     }
+  }
+
+  /** Returns a read of the outdated keys among those of the next {@link #mergeNext}, or null. */
+  @Nullable RepeatedRead findOutdatedKeys(
+      int recordCount, KeyOrder keyOrder, OverlappedWrites writes) {
+    int endIndex = repliedCount + recordCount;
+    if (result == null || result.findFailure(repliedCount, endIndex) != null) {
+      return null;
+    }
+    RepeatedRead read = null;
+    for (int position = mergedCount;
+        position < overlapIndexes.size() && overlapIndexes.getInt(position) < endIndex;
+        position++) {
+      int index = overlapIndexes.getInt(position);
+      if (writes.isOutdated(keyOrder.getKeyHash(index - repliedCount), result.records(), index)) {
+        read = Objects.requireNonNullElseGet(read, RepeatedRead::new);
+        read.addKey(records.getKey(index));
+      }
+    }
+    return read;
+  }
+
+  /** Makes the next command of this finished read fail. */
+  void failNextCommand(LumenException failure) {
+    nextCommandFailure = failure;
+  }
+
+  int getRepliedCount() {
+    return repliedCount;
   }
 
   private void mergeRead(int keyHash, int index, OverlappedWrites writes) {
@@ -191,7 +221,9 @@ final class Run {
   private void writeReadReply(
       Command command, int first, int end, int maxResultBytes, ReplyWriter writer) {
     ReadResult read = Objects.requireNonNull(result);
-    LumenException failure = read.findFailure(first, end);
+    LumenException failure =
+        nextCommandFailure != null ? nextCommandFailure : read.findFailure(first, end);
+    nextCommandFailure = null;
     if (failure != null) {
       writer.writeFailure(failure);
       return;

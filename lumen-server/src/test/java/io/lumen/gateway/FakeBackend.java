@@ -57,6 +57,9 @@ public final class FakeBackend implements Backend {
 
   public boolean hasGenerationLevel = true;
 
+  /** For tests that reorder writes: the router reports an overtaken write as SAVED. */
+  public boolean isSupersededSaved;
+
   /** The keys that are neither deleted nor reset. */
   public final Map<String, Reading> readingsByKey = new TreeMap<>();
 
@@ -185,7 +188,7 @@ public final class FakeBackend implements Backend {
     } else if (version.generation() < stored.generation()) {
       return Outcome.STALE_GENERATION;
     } else if (version.compareTo(stored) < 0) {
-      return Outcome.SUPERSEDED;
+      return isSupersededSaved ? Outcome.SAVED : Outcome.SUPERSEDED;
     } else if (version.equals(stored)) {
       return Objects.equals(reading, readingsByKey.get(key)) ? Outcome.SAVED : Outcome.CONFLICT;
     }

@@ -69,6 +69,7 @@ class PipelineOrderTest {
     }
 
     var fixture = new RespFixture(Authenticator.OPEN, random.nextBoolean() ? 4 << 20 : 256 << 20);
+    fixture.backend.isSupersededSaved = allowsRaces;
     Client client = fixture.connect();
     List<Runnable> pending = fixture.backend.pendingRequests;
     int maxPieceLength = 1 << random.nextInt(12);
@@ -189,6 +190,49 @@ class PipelineOrderTest {
     fixture.backend.pendingRequests.removeLast().run();
 
     assertThat(client.receive()).isEqualTo("+SAVED\r\n$1\r\nv\r\n:1\r\n");
+  }
+
+  /** Sends {@code commands}, whose first read ends before another client's {@code otherWrite}. */
+  private static String runAroundOtherWrite(String commands, String otherWrite) {
+    var fixture = new RespFixture();
+    Client client = fixture.connect();
+    client.call("METER.PUT", "a", "1", "old");
+    client.send(commands);
+    fixture.backend.pendingRequests.remove(1).run();
+    fixture.connect().send(otherWrite + "\r\n");
+    fixture.backend.pendingRequests.removeLast().run();
+    return client.receiveAll();
+  }
+
+  @Example
+  void aReadAfterASupersededWriteReturnsTheHigherVersion() {
+    for (String write : List.of("METER.DELETE a 1", "METER.PUT a 2 own")) {
+      assertThat(runAroundOtherWrite(write + "\r\nMGET a a\r\nEXISTS a\r\n", "METER.PUT a 3 new"))
+          .isEqualTo("+SUPERSEDED\r\n*2\r\n$3\r\nnew\r\n$3\r\nnew\r\n:1\r\n");
+    }
+  }
+
+  @Example
+  void aReadAfterAStaleWriteReturnsTheHigherGeneration() {
+    assertThat(runAroundOtherWrite("METER.MPUT a 2 own\r\nMETER.VERSION a\r\n", "METER.RESET a 40"))
+        .isEqualTo("*1\r\n+STALE_GENERATION\r\n$7\r\n40:none\r\n");
+  }
+
+  @Example
+  void aReadAfterAConflictReturnsTheStoredValue() {
+    assertThat(runAroundOtherWrite("METER.MPUT a 2 own\r\nGET a\r\n", "METER.PUT a 2 new"))
+        .isEqualTo("*1\r\n+CONFLICT\r\n$3\r\nnew\r\n");
+  }
+
+  @Example
+  void aRepeatedReadReturnsNoLaterWrite() {
+    String commands = "METER.PUT a 2 own\r\nGET a\r\nMETER.PUT a 5 later\r\n";
+
+    assertThat(runAroundOtherWrite(commands, "METER.PUT a 9 new"))
+        .isEqualTo("+SUPERSEDED\r\n$3\r\nnew\r\n+SUPERSEDED\r\n");
+    assertThat(runAroundOtherWrite(commands, "METER.PUT a 3 new"))
+        .startsWith("+SUPERSEDED\r\n-TIMEOUT a later write")
+        .endsWith("\r\n+SAVED\r\n");
   }
 
   @Example

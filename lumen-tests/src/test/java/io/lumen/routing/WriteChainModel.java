@@ -64,6 +64,10 @@ final class WriteChainModel {
 
     int endForeignCount;
     boolean isSent;
+
+    /** Whether a later, higher write was sent before its verdict. */
+    boolean mayBeOvertaken;
+
     @Nullable Outcome verdict;
     @Nullable Outcome outcome;
 
@@ -135,6 +139,12 @@ final class WriteChainModel {
         assertThat(savedValuesByVersion.computeIfAbsent(call.write.version, _ -> call.write.value))
             .as("outcome %d saves the only value of its version", position)
             .isEqualTo(call.write.value);
+        assertThat(calls.subList(0, position + 1))
+            .as("outcome %d is SAVED only by a quorum's vote, or for an overtaken write", position)
+            .anyMatch(
+                it ->
+                    it.write.equals(call.write)
+                        && (it.verdict == Outcome.SAVED || it.mayBeOvertaken));
       }
       if (call.outcome == Outcome.CONFLICT) {
         checkRejection(call.write, position);
@@ -233,6 +243,11 @@ final class WriteChainModel {
   private void saveForeignWrite() {
     KeyVersion version = createWrite().version;
     var write = new Write(new KeyVersion(version.generation(), version.sequence(), true), 0);
+    saveOnQuorum(write);
+    foreignWrites.add(write);
+  }
+
+  private void saveOnQuorum(Write write) {
     Home omittedHome = selectHome();
     for (Home home : homes) {
       if (!home.equals(omittedHome)) {
@@ -240,13 +255,16 @@ final class WriteChainModel {
         home.commitLog();
       }
     }
-    foreignWrites.add(write);
   }
 
   private void sendAttempt(int position) {
     Call call = calls.get(position);
     call.isSent = true;
     driver.markSent(position);
+    for (Call earlier : calls.subList(0, position)) {
+      earlier.mayBeOvertaken |=
+          earlier.verdict == null && Write.ORDER.compare(call.write, earlier.write) > 0;
+    }
     List<Outcome> votes = new ArrayList<>();
     for (Home home : homes) {
       messages.add(
@@ -261,7 +279,13 @@ final class WriteChainModel {
   private void countVote(int position, List<Outcome> votes, Outcome vote) {
     votes.add(vote);
     if (votes.size() == 2) {
-      endWrite(position, Collections.max(votes, Comparator.comparingInt(VERDICTS::indexOf)));
+      Outcome verdict = Collections.max(votes, Comparator.comparingInt(VERDICTS::indexOf));
+      // A read has written a minority's version back.
+      Write stored = Collections.max(homes.stream().map(it -> it.durable).toList(), Write.ORDER);
+      if (verdict != Outcome.CONFLICT && votes.get(0) != votes.get(1)) {
+        saveOnQuorum(stored);
+      }
+      endWrite(position, verdict);
     }
   }
 
@@ -295,7 +319,11 @@ final class WriteChainModel {
     if (votes.size() == 2 && vote.computeVerdict(votes.getFirst()) == Outcome.CONFLICT) {
       driver.chain.failCover(endSerial, Outcome.TIMEOUT);
     } else if (votes.size() == 2) {
-      driver.chain.finishCover(endSerial, Collections.max(votes, Write.ORDER).encodeRecord());
+      Write highest = Collections.max(votes, Write.ORDER);
+      if (driver.chain.needsDurableCover(highest.encodeRecord())) {
+        saveOnQuorum(highest);
+      }
+      driver.chain.finishCover(endSerial, highest.encodeRecord());
     }
   }
 
@@ -306,6 +334,13 @@ final class WriteChainModel {
       if (call.outcome == null) {
         call.outcome = driver.findOutcome(position);
         call.endForeignCount = foreignWrites.size();
+        if (call.outcome != null) {
+          KeyVersion minVersion = call.outcome.computeMinStoredVersion(call.write.version);
+          assertThat(homes)
+              .as("outcome %d of %s is durable on a quorum", position, calls)
+              .filteredOn(home -> !minVersion.isAbove(home.durable.version))
+              .hasSizeGreaterThanOrEqualTo(2);
+        }
       }
     }
   }

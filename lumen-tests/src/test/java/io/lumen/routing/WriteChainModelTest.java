@@ -38,6 +38,7 @@ class WriteChainModelTest {
     "WriteChain$Entry, mayBeOvertaken, 0",
     "WriteChain$Entry, hasAttempt, 0",
     "WriteChain$Entry, repeatsSavedValue, 0",
+    "WriteChain, needsDurableCover, 0",
     "WriteChain, hasCover, 0"
   })
   void anOutcomeIsWrongWithoutEachRule(

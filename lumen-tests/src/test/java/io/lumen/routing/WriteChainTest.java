@@ -89,9 +89,24 @@ class WriteChainTest {
     driver.markSent(0);
 
     assertThat(finishWrite(0, SAVED)).containsExactly(1, 2, 3);
+    driver.markSent(2);
     assertThat(finishWrite(1, SUPERSEDED)).isEmpty();
     assertThat(finishWrite(3, SUPERSEDED)).containsExactly(4);
     assertThat(listOutcomes(5)).containsExactly(SAVED, SAVED, null, SUPERSEDED, null);
+  }
+
+  /** Another writer has saved another value of sequence 2, and then sequence 3. */
+  @Test
+  void aCoveredWriteIsSupersededUnlessALaterHigherOneWasSent() {
+    addWrites(1, 2);
+    assertThat(coverWithAbsentKey()).containsExactly(1);
+    driver.markSent(1);
+    assertThat(addWrites(3)).containsExactly(2);
+
+    finishWrite(0, SUPERSEDED);
+    finishWrite(1, SUPERSEDED);
+
+    assertThat(listOutcomes(2)).containsExactly(SAVED, SUPERSEDED);
   }
 
   @Test
@@ -150,6 +165,7 @@ class WriteChainTest {
 
     assertThat(coverWithAbsentKey()).containsExactly(0);
     assertThat(finishWrite(0, SAVED)).containsExactly(1, 2);
+    driver.markSent(2);
     assertThat(finishWrite(2, SAVED)).isEmpty();
     assertThat(finishWrite(1, SUPERSEDED)).containsExactly(3);
     finishWrite(3, STALE_GENERATION);

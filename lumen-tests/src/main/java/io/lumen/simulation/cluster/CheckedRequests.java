@@ -220,22 +220,28 @@ public final class CheckedRequests {
     private final AvailabilityChecker.Request request;
     private final long lastAttemptIndex = attemptCount - 1;
     private KeyVersion required;
+    private boolean followsRejectedWrite;
 
     private KeyRead(Gateway gateway, Object sender, Meter meter) {
       this.gateway = gateway;
       this.sender = sender;
       attempt = new ReadAttempt(meter);
       required = Meter.chooseHigher(attempt.acknowledgedAtStart, attempt.readAtStart);
+      required = Meter.chooseHigher(required, attempt.reportedAtStart);
       request = cluster.getAvailability().beginRead(gateway, new RecordList().addKey(meter.key));
       cluster.trace("%s reads %s on a port", gateway, meter);
     }
 
-    /** Makes the read cover {@code write}, which was open at its start and has been answered. */
-    void requireIfAcknowledged(Write write) {
+    /** Makes the read agree with {@code write}, which was open at its start and has an answer. */
+    void requireOutcomes(Write write) {
       for (int index = 0; index < write.versions.size(); index++) {
         Version version = write.versions.get(index);
-        if (version.meter.equals(attempt.meter) && write.outcomes.get(index).isAcknowledged()) {
-          required = Meter.chooseHigher(required, version.keyVersion);
+        Outcome outcome = write.outcomes.get(index);
+        if (version.meter.equals(attempt.meter)) {
+          required =
+              Meter.chooseHigher(required, outcome.computeMinStoredVersion(version.keyVersion));
+          followsRejectedWrite |=
+              outcome != Outcome.SAVED && outcome != Outcome.TIMEOUT && !outcome.isRefusal();
         }
       }
     }
@@ -243,6 +249,20 @@ public final class CheckedRequests {
     void fail(Outcome outcome) {
       failedReadCount++;
       request.checkFailure(0, outcome);
+    }
+
+    /** The reply says that one of {@code laterWrites} has replaced the version to read. */
+    void failForLaterWrite(List<Write> laterWrites) {
+      failedReadCount++;
+      Invariant.PORT_READ.check(
+          followsRejectedWrite
+              && laterWrites.stream()
+                  .flatMap(write -> write.versions.stream())
+                  .anyMatch(
+                      it -> it.meter.equals(attempt.meter) && !required.isAbove(it.keyVersion)),
+          "the read of %s through %s failed, but is not between a rejected and a higher write",
+          attempt.meter,
+          gateway);
     }
 
     /**
@@ -349,6 +369,11 @@ public final class CheckedRequests {
         version.meter.timedWrites.add(
             new Meter.TimedWrite(written, maxTime, cluster.getSimulation().getNanos()));
       }
+      if (outcome != Outcome.SAVED) {
+        KeyVersion reported = outcome.computeMinStoredVersion(written);
+        cluster.getDurability().check(Invariant.OUTCOME, version.meter, reported, "at " + outcome);
+        version.meter.reportedVersion = Meter.chooseHigher(version.meter.reportedVersion, reported);
+      }
     }
 
     void checkCertainOutcome(Invariant invariant, Outcome outcome, boolean isExpected) {
@@ -366,6 +391,13 @@ public final class CheckedRequests {
           "%s is SAVED, but all homes held another value",
           version);
       version.savedNanos = Math.min(version.savedNanos, cluster.getSimulation().getNanos());
+      // A router infers SAVED only for a write that a later one of the same sender may have passed.
+      version.isSavedByVote |=
+          version.meter.versions.stream()
+              .noneMatch(
+                  it ->
+                      it.keyVersion.isAbove(version.keyVersion)
+                          && it.hasAttemptAfter(sender, attemptIndex));
       cluster.getSavedValues().recordSaved(version);
     }
 
@@ -386,12 +418,14 @@ public final class CheckedRequests {
     final Meter meter;
     final KeyVersion acknowledgedAtStart;
     final KeyVersion readAtStart;
+    final KeyVersion reportedAtStart;
     final @Nullable Version savedAtStart;
 
     ReadAttempt(Meter meter) {
       this.meter = meter;
       acknowledgedAtStart = meter.getAcknowledgedVersion();
       readAtStart = meter.getReadVersion();
+      reportedAtStart = meter.reportedVersion;
       savedAtStart = cluster.getSavedValues().findSavedValue(meter);
     }
 
@@ -417,6 +451,12 @@ public final class CheckedRequests {
           meter,
           version,
           readAtStart);
+      Invariant.OUTCOME.check(
+          !reportedAtStart.isAbove(version),
+          "read %s#%s after an outcome reported at least %s",
+          meter,
+          version,
+          reportedAtStart);
       cluster.getDurability().check(Invariant.P4, meter, version, "when a read returns it");
       meter.recordRead(version);
       readCount++;

@@ -26,6 +26,9 @@ public final class Meter {
   /** The highest version that a read has returned. */
   private KeyVersion readVersion = KeyVersion.NEVER_WRITTEN;
 
+  /** The highest lower bound that SUPERSEDED, STALE_GENERATION or CONFLICT has reported. */
+  KeyVersion reportedVersion = KeyVersion.NEVER_WRITTEN;
+
   /** The highest of {@link #versions}. */
   private KeyVersion lastVersion = KeyVersion.NEVER_WRITTEN;
 
@@ -170,6 +173,7 @@ public final class Meter {
     acknowledgements.replaceAll((_, it) -> it.isAbove(version) ? version : it);
     timedWrites.removeIf(write -> write.version().isAbove(version));
     readVersion = readVersion.isAbove(version) ? version : readVersion;
+    reportedVersion = reportedVersion.isAbove(version) ? version : reportedVersion;
     replicatedVersion = null;
   }
 

@@ -94,8 +94,10 @@ final class RespClient implements PortConnection {
         List.of(isVersionRead ? "METER.VERSION" : "METER.GET", new String(meter.key, ISO_8859_1)),
         reply -> {
           cluster.incrementCounter("RESP reads");
-          earlierWrites.forEach(read::requireIfAcknowledged);
-          if (reply.isError()) {
+          earlierWrites.forEach(read::requireOutcomes);
+          if (reply.isError() && reply.elements().getFirst().contains("a later write")) {
+            read.failForLaterWrite(openWrites);
+          } else if (reply.isError()) {
             read.fail(Outcome.valueOf(reply.getCode()));
           } else if (isVersionRead) {
             KeyVersion version = KeyVersion.parseText("reply", reply.getCode());

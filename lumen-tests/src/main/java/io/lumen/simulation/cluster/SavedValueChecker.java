@@ -14,9 +14,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that no other value of a meter's last version follows the one that was SAVED. That holds
- * from feature level 4 on, unless the meter's homes change, one has lost its disk, or one was DOWN
- * since the first write of that version.
+ * Checks that homes vote SAVED for one value of a version, and that no other value of a meter's
+ * last version follows that one. That holds from feature level 4 on, unless the meter's homes
+ * change, one has lost its disk, or one was DOWN since the first write of that version.
  */
 final class SavedValueChecker implements NodeListener {
   /** The time and the latest ring at the first attempt to write any value of a version. */
@@ -55,6 +55,15 @@ final class SavedValueChecker implements NodeListener {
   }
 
   void recordSaved(Version version) {
+    for (Version other : version.meter.findVersions(version.keyVersion)) {
+      Invariant.SAVED_VALUE.check(
+          other.equals(version)
+              || !other.isSavedByVote
+              || !version.isSavedByVote
+              || mayBeReplaced(other),
+          "two values of %s are SAVED",
+          version);
+    }
     if (version.keyVersion.equals(version.meter.getLastVersion())) {
       checkValue(savedValues.put(version.meter, version), version, "is SAVED");
     }

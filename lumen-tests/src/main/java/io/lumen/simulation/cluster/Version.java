@@ -5,6 +5,8 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.WriterTimes;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,9 @@ public final class Version {
   /** When an attempt first ended as SAVED. */
   long savedNanos = Long.MAX_VALUE;
 
+  /** Whether an attempt ended as SAVED before its sender wrote a higher version. */
+  boolean isSavedByVote;
+
   boolean hasConflictOutcome;
   int attemptCount;
   private int refusalCount;
@@ -67,6 +72,7 @@ public final class Version {
   private @Nullable Object onlySender;
 
   private long firstAttemptIndex;
+  private final Map<@Nullable Object, Long> lastAttemptIndexesBySender = new HashMap<>();
 
   Version(Meter meter, KeyVersion keyVersion, byte[] value) {
     this.meter = meter;
@@ -89,6 +95,7 @@ public final class Version {
 
   /** {@code attemptIndex} rises with each attempt of any version. */
   void recordAttempt(@Nullable Object sender, long attemptIndex) {
+    lastAttemptIndexesBySender.put(sender, attemptIndex);
     if (attemptCount++ == 0) {
       onlySender = sender;
       firstAttemptIndex = attemptIndex;
@@ -100,6 +107,11 @@ public final class Version {
   /** Returns whether every attempt was passed to {@code sender}, after {@code attemptIndex}. */
   boolean isOrderedAfter(Object sender, long attemptIndex) {
     return sender.equals(onlySender) && firstAttemptIndex > attemptIndex;
+  }
+
+  /** Returns whether any attempt was passed to {@code sender} after {@code attemptIndex}. */
+  boolean hasAttemptAfter(Object sender, long attemptIndex) {
+    return lastAttemptIndexesBySender.getOrDefault(sender, Long.MIN_VALUE) > attemptIndex;
   }
 
   /** Returns whether any attempt to write this version was, or still may be, applied. */
