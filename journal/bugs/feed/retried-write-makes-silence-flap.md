@@ -7,7 +7,7 @@ Status: fixed for listings, counts and events.
 **Cause.** The earliest receive time of a quorum counts, but only one home had it. Digests omit times, so repair never spread it. `SilenceEvents` compared only times.
 
 **Fix.** A listing reads the keys on which its homes differ. Those keys now have a flag (`ValueLimits.setTimeFlag`), with which the read writes the earliest time back before it returns it. Every later quorum then includes a home that lists the key.
-`returned` also needs a version above the silent one, because a lost disk or a node's clock can still make an unchanged key look recent.
+`returned` also needs another version than the silent one, because a lost disk or a node's clock can still make an unchanged key look recent.
 
 The flag needs no feature level: a node of 0.4.0 takes it for a value limit above the maximum, and reads as before.
 

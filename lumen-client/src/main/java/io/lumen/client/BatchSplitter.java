@@ -4,6 +4,7 @@ import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.routing.ReadResult;
+import io.lumen.routing.RecordLifeCycle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -104,7 +105,10 @@ final class BatchSplitter {
 
   private CompletableFuture<Outcome[]> writePart(RecordList records, UnstartedParts.Part part) {
     unstartedParts.removePart(part);
-    return writer.writePart(records.copyRecords(part.indexes));
+    return writer
+        .writePart(records.copyRecords(part.indexes))
+        .exceptionally(
+            failure -> RecordLifeCycle.refuseWrites(failure, new Outcome[part.indexes.length]));
   }
 
   /** The successors of a part that was not written must still wait for its predecessors. */

@@ -3,6 +3,7 @@ package io.lumen.client;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
+import io.lumen.routing.RecordLifeCycle;
 import io.lumen.routing.Router;
 import io.lumen.routing.SequentialWriteDetector;
 import java.time.Duration;
@@ -242,6 +243,8 @@ final class RequestSubmitter {
         int[] indexes = Objects.requireNonNull(call.indexes);
         futures[callIndex] =
             call.startWrite(indexes.length, isAwaited)
+                .exceptionally(
+                    failure -> RecordLifeCycle.refuseWrites(failure, new Outcome[indexes.length]))
                 .thenAccept(result -> scatterOutcomes(result, indexes, outcomes));
       }
       return CompletableFuture.allOf(futures).thenApply(unused -> outcomes);

@@ -39,6 +39,7 @@ class BatchSplitterTest {
             keys -> startPart(keys, this::readPart));
     byte[] value = new byte[1];
     int inFlightCount;
+    int firstRefusedIndex = Integer.MAX_VALUE;
 
     private <T> CompletableFuture<T> startPart(RecordList part, Function<RecordList, T> operation) {
       assertThat(part.size()).isLessThanOrEqualTo(Limits.MAX_REQUEST_RECORDS);
@@ -55,6 +56,9 @@ class BatchSplitterTest {
     }
 
     private Outcome[] writePart(RecordList records) {
+      if (decodeKey(records.getKey(0)) >= firstRefusedIndex) {
+        throw new IllegalArgumentException("the clock was set back");
+      }
       return IntStream.range(0, records.size())
           .mapToObj(index -> selectOutcome(decodeKey(records.getKey(index))))
           .toArray(Outcome[]::new);
@@ -85,6 +89,19 @@ class BatchSplitterTest {
       assertThat(future).isDone();
       return future.join();
     }
+  }
+
+  @Test
+  void aPartThatTheRouterRefusesHidesNoOutcomeOfAnother() {
+    var records = new RecordList();
+    IntStream.rangeClosed(0, Limits.MAX_REQUEST_RECORDS)
+        .forEach(index -> records.add(encodeKey(index), 1, new byte[1]));
+    var router = new FakeRouter();
+    router.firstRefusedIndex = 1;
+
+    Outcome[] outcomes = router.runTasks(router.splitter.writeRecords(records, null), 1);
+
+    assertThat(outcomes).startsWith(selectOutcome(0)).endsWith(Outcome.UNAVAILABLE);
   }
 
   @Property(seed = "1", tries = 20)

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.LumenException;
 import io.lumen.network.Link;
+import io.lumen.network.RemoteRun;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
@@ -15,7 +16,9 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.routing.RouterEnvironment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -94,6 +97,7 @@ final class ChangeListing {
     private final ReplicaSet set;
     private final long startNanos = scheduler.getNanos();
     private final List<ChangeList> lists = new ArrayList<>();
+    private final Map<Integer, RemoteRun> votersByHomeIndex = new HashMap<>();
     private int pendingMask;
     private int repliedMask;
     private boolean isEnded;
@@ -169,9 +173,9 @@ final class ChangeListing {
                   FrameType.LIST_CHANGES,
                   set.fence(),
                   request.encode(),
-                  (unused, reply) -> handleReply(homeIndex, request, reply));
+                  (unused, reply) -> handleReply(link, homeIndex, request, reply));
             } else {
-              handleReply(homeIndex, request, null);
+              handleReply(link, homeIndex, request, null);
             }
           };
       if (link.isEstablished()) {
@@ -181,7 +185,8 @@ final class ChangeListing {
       }
     }
 
-    private void handleReply(int homeIndex, ChangeRequest request, @Nullable Frame reply) {
+    private void handleReply(
+        Link link, int homeIndex, ChangeRequest request, @Nullable Frame reply) {
       if (isEnded) {
         return;
       }
@@ -192,6 +197,7 @@ final class ChangeListing {
             request.hasValues() ? 0 : lists.size(),
             ChangeList.decode(homeIndex, request, reply.body()));
         repliedMask |= 1 << homeIndex;
+        votersByHomeIndex.put(homeIndex, link.getRemoteRun());
       }
       if (pendingMask == 0) {
         end();
@@ -207,11 +213,24 @@ final class ChangeListing {
         return;
       }
       isEnded = true;
+      discardListsOfOtherRuns();
       if (!lists.isEmpty() && lists.get(0).hasValues() && isQuorum()) {
         scheduler.execute(() -> result.complete(new Result(set, lists)));
       } else {
         scheduler.schedule(RETRY_DELAY_NANOS, ChangeListing.this::startAttempt);
       }
+    }
+
+    /** See {@link io.lumen.quorum.Round}: such a home's disk may have been rolled back. */
+    private void discardListsOfOtherRuns() {
+      votersByHomeIndex.forEach(
+          (homeIndex, voter) -> {
+            if (votersByHomeIndex.values().stream()
+                .anyMatch(it -> it.hasAdmittedOtherRunOf(voter))) {
+              lists.removeIf(list -> list.homeIndex() == homeIndex);
+              repliedMask &= ~(1 << homeIndex);
+            }
+          });
     }
 
     private boolean isQuorum() {

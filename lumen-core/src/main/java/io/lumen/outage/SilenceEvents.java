@@ -1,6 +1,7 @@
 package io.lumen.outage;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
@@ -14,7 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Invariant: a key's events alternate between {@link Listener#onSilent} and one of the other
  * two. It returns or is removed only by a quorum read, so a range without a quorum has no event for
- * its keys.
+ * its keys. It returns only with another version.
  */
 public final class SilenceEvents {
   /** Bounds a step's time and events, also within one partition. */
@@ -36,8 +37,8 @@ public final class SilenceEvents {
   /** The objects and array headers of one {@link RecordList}. */
   static final int SNAPSHOT_OVERHEAD_BYTES = 160;
 
-  /** A key's array, buffer and hash entry, with a key of typical length. */
-  private static final int UNLISTED_KEY_BYTES = 160;
+  /** A key's array, buffer, version and hash entry, with a key of typical length. */
+  private static final int UNLISTED_KEY_BYTES = 192;
 
   /** Receives events, on the router's thread. The lists are valid only during a call. */
   public interface Listener {
@@ -61,9 +62,17 @@ public final class SilenceEvents {
     }
   }
 
-  /** One step's part of a partition. Its keys to read are {@code [firstKey, endKey)}. */
+  /**
+   * One step's part of a partition. Its keys to read are {@code [firstKey, endKey)}, of which the
+   * first were listed with {@code departedVersions}.
+   */
   private record Slice(
-      int partition, Merge next, RecordList arrived, int firstKey, int departedEnd, int endKey) {}
+      int partition,
+      Merge next,
+      RecordList arrived,
+      List<KeyVersion> departedVersions,
+      int firstKey,
+      int endKey) {}
 
   private final SilentSet set;
 
@@ -72,8 +81,10 @@ public final class SilenceEvents {
 
   private final Map<Integer, Merge> mergesByPartition = new HashMap<>();
 
-  /** The other keys whose last event was SILENT. Each round reads them. */
-  private final Map<Integer, Set<ByteBuffer>> unlistedKeysByPartition = new HashMap<>();
+  /**
+   * The other keys whose last event was SILENT, with their silent versions. Each round reads them.
+   */
+  private final Map<Integer, Map<ByteBuffer, KeyVersion>> unlistedKeysByPartition = new HashMap<>();
 
   private final BitSet unknownPartitions = new BitSet();
   private int nextPartition;
@@ -86,8 +97,8 @@ public final class SilenceEvents {
     for (byte[] key : silentKeys) {
       Limits.checkKeyLength(key.length);
       unlistedKeysByPartition
-          .computeIfAbsent(Partitions.compute(key), unused -> new LinkedHashSet<>())
-          .add(ByteBuffer.wrap(key.clone()));
+          .computeIfAbsent(Partitions.compute(key), unused -> new LinkedHashMap<>())
+          .put(ByteBuffer.wrap(key.clone()), KeyVersion.NEVER_WRITTEN);
     }
   }
 
@@ -142,7 +153,7 @@ public final class SilenceEvents {
     for (Map.Entry<Integer, Merge> merge : mergesByPartition.entrySet()) {
       byteCount += countOutdatedBytes(merge.getKey(), merge.getValue().target(), countedSnapshots);
     }
-    for (Set<ByteBuffer> keys : unlistedKeysByPartition.values()) {
+    for (Map<ByteBuffer, KeyVersion> keys : unlistedKeysByPartition.values()) {
       byteCount += (long) keys.size() * UNLISTED_KEY_BYTES;
     }
     return byteCount;
@@ -166,6 +177,7 @@ public final class SilenceEvents {
     int sourceIndex = merge.sourceIndex();
     int targetIndex = merge.targetIndex();
     var arrived = new RecordList(0, 0);
+    List<KeyVersion> departedVersions = new ArrayList<>();
     int firstKey = keys.size();
     for (;
         stepKeyCount < STEP_KEY_COUNT
@@ -179,6 +191,7 @@ public final class SilenceEvents {
                   : KeySort.compareKeys(source, sourceIndex, target, targetIndex);
       if (order < 0) {
         addKeyWithoutValue(keys, source.getKey(sourceIndex));
+        departedVersions.add(source.getVersion(sourceIndex));
       } else if (order > 0) {
         arrived.addRecord(target.getBuffer(), target.getOffset(targetIndex));
       }
@@ -189,11 +202,12 @@ public final class SilenceEvents {
     int departedEnd = keys.size();
     if (next.isEnded()) {
       unlistedKeysByPartition
-          .getOrDefault(partition, Set.of())
+          .getOrDefault(partition, Map.of())
+          .keySet()
           .forEach(key -> addKeyWithoutValue(keys, key.array()));
       stepKeyCount += keys.size() - departedEnd;
     }
-    return new Slice(partition, next, arrived, firstKey, departedEnd, keys.size());
+    return new Slice(partition, next, arrived, departedVersions, firstKey, keys.size());
   }
 
   private static void addKeyWithoutValue(RecordList keys, byte[] key) {
@@ -208,27 +222,33 @@ public final class SilenceEvents {
       nextPartition = Math.max(nextPartition, partition + 1);
       return;
     }
-    Set<ByteBuffer> unlistedKeys =
+    Map<ByteBuffer, KeyVersion> unlistedKeys =
         Objects.requireNonNullElseGet(
-            unlistedKeysByPartition.remove(partition), LinkedHashSet::new);
+            unlistedKeysByPartition.remove(partition), LinkedHashMap::new);
     for (int index = 0; index < slice.arrived().size(); index++) {
       if (unlistedKeys.isEmpty()
-          || !unlistedKeys.remove(ByteBuffer.wrap(slice.arrived().getKey(index)))) {
+          || unlistedKeys.remove(ByteBuffer.wrap(slice.arrived().getKey(index))) == null) {
         listener.onSilent(slice.arrived(), index);
       }
     }
     RecordList stored = read.records();
     for (int index = slice.firstKey(); index < slice.endKey(); index++) {
       ByteBuffer key = ByteBuffer.wrap(stored.getKey(index));
-      if (index >= slice.departedEnd() && !unlistedKeys.remove(key)) {
+      int offset = index - slice.firstKey();
+      KeyVersion silentVersion =
+          offset < slice.departedVersions().size()
+              ? slice.departedVersions().get(offset)
+              : unlistedKeys.remove(key);
+      if (silentVersion == null) {
         continue;
       }
       if (stored.getSequence(index) == Records.ABSENT) {
         listener.onRemoved(stored, index);
-      } else if (isRecent(stored.getReceiveTime(index), set.getCutoff(partition))) {
+      } else if (!stored.getVersion(index).equals(silentVersion)
+          && isRecent(stored.getReceiveTime(index), set.getCutoff(partition))) {
         listener.onReturned(stored, index);
       } else {
-        unlistedKeys.add(key);
+        unlistedKeys.put(key, silentVersion);
       }
     }
     if (!unlistedKeys.isEmpty()) {

@@ -9,11 +9,25 @@ import java.nio.ByteBuffer;
  * <p>A key with a limit may also have the <em>cover</em> flag: the homes answer from memory without
  * waiting for a commit, and the coordinator returns the highest version without a write-back. That
  * result is an upper bound on the acknowledged versions, but may be lost, so no caller sees it.
+ *
+ * <p>A key with the <em>time</em> flag is returned only with a receive time that a quorum holds. A
+ * node of release 0.4.0 takes that flag for no limit.
  */
 public final class ValueLimits {
   private static final long COVER_FLAG = 1L << 62;
+  private static final long TIME_FLAG = 1L << 61;
 
   private ValueLimits() {}
+
+  /** Sets the time flag of a key that has no limit. */
+  public static void setTimeFlag(ByteBuffer keys, int offset) {
+    keys.putLong(offset + Records.VALUE_HASH_OFFSET, TIME_FLAG);
+  }
+
+  public static boolean hasTimeFlag(ByteBuffer keys, int offset) {
+    return Records.getValueHash(keys, offset) == TIME_FLAG
+        && Records.getSequence(keys, offset) == Records.ABSENT;
+  }
 
   /** Sets the cover flag of a key that has a limit. It needs {@link Versions#GENERATION_LEVEL}. */
   public static void setCoverFlag(ByteBuffer keys, int offset) {

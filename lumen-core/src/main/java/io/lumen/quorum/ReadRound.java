@@ -37,6 +37,11 @@ public final class ReadRound extends Round {
       return false;
     }
 
+    /** Returns whether the key at {@code index} needs a receive time that a quorum holds. */
+    default boolean needsAgreedTime(int index) {
+      return false;
+    }
+
     /** A resolving read has selected this value, which no quorum may hold yet. */
     default void onWinningValue(int index, ByteBuffer buffer, int offset) {}
 
@@ -173,14 +178,17 @@ public final class ReadRound extends Round {
   private void compareRecords(int index, int voteMask) {
     int newestOffset = votes.findUnanimousOffset(voteMask);
     int newestMask = voteMask;
+    int laterTimeMask = 0;
     if (newestOffset < 0) {
       newestOffset = votes.findNewestOffset(voteMask);
       newestMask = votes.findDuplicateMask(voteMask, newestOffset);
+      laterTimeMask =
+          listener.needsAgreedTime(index) ? votes.findLaterTimeMask(newestMask, newestOffset) : 0;
     }
     boolean hasConflict = votes.findVersionMask(voteMask & ~newestMask, newestOffset) != 0;
     if (hasConflict && policy.requiresMajority()) {
       handleConflict(index, voteMask, newestOffset);
-    } else if (needsWriteBack(newestMask)
+    } else if (needsWriteBack(newestMask & ~laterTimeMask)
         && (hasConflict || policy.isResolving() || !listener.isCover(index))) {
       needsValues |= exceptions != null && exceptions.isTruncated(index);
       getNewestVersions().addRecord(index, newestOffset);

@@ -85,6 +85,18 @@ final class ReadVotes {
     return duplicateMask;
   }
 
+  /** Returns the voters of {@code mask} with a later receive time than at {@code recordOffset}. */
+  int findLaterTimeMask(int mask, int recordOffset) {
+    int laterMask = 0;
+    for (int remaining = mask; remaining != 0; remaining &= remaining - 1) {
+      int offset = offsets[Integer.numberOfTrailingZeros(remaining)];
+      if (Records.isReceivedEarlier(getBuffer(), recordOffset, getBuffer(), offset)) {
+        laterMask |= Integer.lowestOneBit(remaining);
+      }
+    }
+    return laterMask;
+  }
+
   /** Returns the voters of {@code mask} with the version at {@code recordOffset}, and any value. */
   int findVersionMask(int mask, int recordOffset) {
     int versionMask = 0;

@@ -99,6 +99,15 @@ final class ReadBatch extends Batch {
     }
 
     @Override
+    public boolean needsAgreedTime(int index) {
+      Request request = getRequest(getSlot(index));
+      return request != null
+          && ValueLimits.hasTimeFlag(
+              request.getRecords().getBuffer(),
+              request.getRecords().getOffset(getIndex(getSlot(index))));
+    }
+
+    @Override
     public void onConflict(int index) {
       conflictSlots = conflictSlots == null ? new BitSet() : conflictSlots;
       conflictSlots.set(getSlot(index));

@@ -18,10 +18,12 @@ import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +112,20 @@ public final class RecordLifeCycle {
       return CompletableFuture.failedFuture(e);
     }
     return write.get();
+  }
+
+  /**
+   * Makes all outcomes UNAVAILABLE if the router has refused records that had passed an earlier
+   * check: the clock was set back since, or its ring has a lower feature level. None of them was
+   * sent, but other parts of the caller's request may be saved. Any other failure is thrown.
+   */
+  public static Outcome[] refuseWrites(Throwable failure, Outcome[] outcomes) {
+    Throwable cause = LumenException.unwrap(failure);
+    if (!(cause instanceof IllegalArgumentException || cause instanceof LifeCycleException)) {
+      throw new CompletionException(cause);
+    }
+    Arrays.fill(outcomes, Outcome.UNAVAILABLE);
+    return outcomes;
   }
 
   /** Creates the refusal of records that {@link #needsGenerationLevel}. */

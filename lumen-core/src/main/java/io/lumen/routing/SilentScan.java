@@ -6,6 +6,7 @@ import io.lumen.network.Scheduler;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
+import io.lumen.protocol.ValueLimits;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -13,7 +14,8 @@ import java.util.stream.IntStream;
  * One page of silent keys: a scan whose homes list only their old versions and their tombstones.
  *
  * <p>Invariant: a listed key has the guarantees of a read. The homes list only durable versions, so
- * one on which a quorum agrees needs no further request. Every other candidate is read.
+ * one on which a quorum agrees needs no further request. Every other candidate is read. That writes
+ * its earliest receive time back, so every later quorum finds the version silent too.
  */
 final class SilentScan {
   /** The lists of a joint quorum of four homes still fit in one read request. */
@@ -82,8 +84,12 @@ final class SilentScan {
       return CompletableFuture.allOf();
     }
     int endIndex = Math.min(keys.size(), startIndex + MAX_READ_KEYS);
+    RecordList readKeys = keys.copyRecords(IntStream.range(startIndex, endIndex).toArray());
+    for (int index = 0; index < readKeys.size(); index++) {
+      ValueLimits.setTimeFlag(readKeys.getBuffer(), readKeys.getOffset(index));
+    }
     return operations
-        .read(keys.copyRecords(IntStream.range(startIndex, endIndex).toArray()), deadlineNanos)
+        .read(readKeys, deadlineNanos)
         .thenCompose(
             read -> {
               addSilent(read.getRecordsOrThrow(), cutoff);

@@ -2,7 +2,6 @@ package io.lumen.gateway;
 
 import io.lumen.client.ChangePage;
 import io.lumen.client.Location;
-import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.feed.ChangeFeed;
@@ -20,16 +19,13 @@ import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
-import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.RecordLifeCycle;
 import io.lumen.routing.Router;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -210,21 +206,7 @@ public interface Backend {
         RecordList records, Outcome[] outcomes, boolean isAwaited) {
       return router
           .write(records, outcomes, isAwaited)
-          .exceptionally(failure -> refuseWrites(failure, outcomes));
-    }
-
-    /**
-     * Makes all outcomes UNAVAILABLE if the router has refused a generation that had passed {@link
-     * #checkWritable}: the clock was set back since, or the first ring has a lower feature level.
-     * Nothing was sent, and a retry fails only the request of that generation.
-     */
-    static Outcome[] refuseWrites(Throwable failure, Outcome[] outcomes) {
-      Throwable cause = LumenException.unwrap(failure);
-      if (!(cause instanceof IllegalArgumentException || cause instanceof LifeCycleException)) {
-        throw new CompletionException(cause);
-      }
-      Arrays.fill(outcomes, Outcome.UNAVAILABLE);
-      return outcomes;
+          .exceptionally(failure -> RecordLifeCycle.refuseWrites(failure, outcomes));
     }
 
     @Override

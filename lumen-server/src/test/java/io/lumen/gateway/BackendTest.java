@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.protocol.Outcome;
 import io.lumen.routing.LifeCycleException;
+import io.lumen.routing.RecordLifeCycle;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
@@ -16,11 +17,11 @@ class BackendTest {
         List.of(
             new IllegalArgumentException("clock"),
             new CompletionException(new LifeCycleException("feature level")))) {
-      assertThat(Backend.Routed.refuseWrites(refusal, new Outcome[2]))
+      assertThat(RecordLifeCycle.refuseWrites(refusal, new Outcome[2]))
           .containsExactly(Outcome.UNAVAILABLE, Outcome.UNAVAILABLE);
     }
     var violation = new IllegalStateException("injected");
-    assertThatThrownBy(() -> Backend.Routed.refuseWrites(violation, new Outcome[2]))
+    assertThatThrownBy(() -> RecordLifeCycle.refuseWrites(violation, new Outcome[2]))
         .hasCause(violation);
   }
 }

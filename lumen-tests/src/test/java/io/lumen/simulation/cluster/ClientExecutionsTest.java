@@ -2,10 +2,14 @@ package io.lumen.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.client.ChangePage;
+import io.lumen.feed.ChangeFeed;
+import io.lumen.feed.FeedFilter;
 import io.lumen.network.Address;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
+import io.lumen.ring.PartitionRange;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.List;
@@ -70,6 +74,44 @@ class ClientExecutionsTest {
     assertThat(cluster.join(write)).containsExactly(Outcome.SAVED);
     assertThat(script.getSequence(a)).isEqualTo(script.meter.lastSequence);
     assertThat(script.getRing().getEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void listOfRolledBackRunConfirmsNoChange() {
+    Gateway client = addConnectedClient();
+    List<FrameRule> rules = holdRequests(client, FrameType.REPLICATE, b);
+    holdRequests(client, FrameType.REPLICATE, c);
+    SimulatedDisk.Snapshot snapshot = isolateAndTakeSnapshot();
+    var _ = script.startWrite(client, script.meter);
+    script.runFor(30);
+    var filter =
+        FeedFilter.create(new PartitionRange(script.meter.partition, script.meter.partition), null);
+    CompletableFuture<ChangePage> page =
+        CompletableFuture.completedFuture(ChangePage.FIRST_CURSOR)
+            .thenComposeAsync(
+                cursor -> ChangeFeed.readPage(client.router(), cursor, filter, 10),
+                client.thread()::execute);
+    script.runFor(30);
+    a.powerOff();
+    a.getDisk().restore(snapshot);
+    cluster.getNetwork().heal();
+    holdRequests(client, FrameType.REPLICATE, a);
+    holds.drop(b, FrameType.GET_DIGESTS);
+    a.start();
+    client.thread().getProcess().pause();
+    script.runUntil(a::isVoting);
+    holds.drop(a, FrameType.GET_DIGESTS);
+    holds.drop(c, FrameType.GET_DIGESTS);
+
+    holds.release(rules);
+    script.runFor(50);
+    client.thread().getProcess().resume();
+    script.runFor(200);
+
+    assertThat(script.getSequence(b)).isEqualTo(script.meter.lastSequence);
+    assertThat(page.isDone() ? cluster.join(page).records().getSequence(0) : Records.ABSENT)
+        .as("the sequence that the feed has emitted")
+        .isLessThanOrEqualTo(Math.max(script.getSequence(a), script.getSequence(c)));
   }
 
   @Test

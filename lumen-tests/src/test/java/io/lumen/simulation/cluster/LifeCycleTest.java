@@ -259,6 +259,20 @@ class LifeCycleTest {
     }
   }
 
+  /** A write has timed out on A alone, and its retry has reached B and C much later. */
+  @Test
+  void keyThatWasListedAsSilentStaysSilentAtEveryQuorum() {
+    storeOn(createReading(0, 1, 1000), a);
+    storeOn(createReading(0, 1, getUnixSeconds()), b, c);
+    c.getProcess().pause();
+    assertThat(listSilent(60)).containsExactly(1L);
+
+    c.getProcess().resume();
+    a.kill();
+
+    assertThat(listSilent(60)).containsExactly(1L);
+  }
+
   /** C has missed the first value, and has stored the second as new. */
   @ParameterizedTest
   @ValueSource(bytes = {2, 3, 4, 5})
@@ -298,6 +312,20 @@ class LifeCycleTest {
 
     cluster.getNodes().forEach(node -> node.getDisk().setHung(false));
     assertThat(cluster.join(listing).values()).containsExactly(1L);
+  }
+
+  @Test
+  void listingOmitsNoKeyForAVersionThatIsNotDurable() {
+    storeOn(createReading(0, 1, 1000), a, b, c);
+    cluster.getNodes().forEach(node -> node.getDisk().setHung(true));
+    storeOn(createReading(0, 2, getUnixSeconds()), a, b, c);
+    CompletableFuture<Map<String, Long>> listing =
+        startCall(router -> new RouterTarget(router).listSilent(60, "*"));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(200));
+    assertThat(listing).isNotDone();
+
+    cluster.getNodes().forEach(node -> node.getDisk().setHung(false));
+    assertThat(cluster.join(listing)).isEmpty();
   }
 
   /** One hash tag makes a partition larger than a step of the homes' listing. */

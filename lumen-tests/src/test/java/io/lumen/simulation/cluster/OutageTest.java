@@ -293,6 +293,20 @@ class OutageTest extends RawRecordFixture {
   }
 
   @Test
+  void unchangedVersionIsNoReturn() {
+    startCluster(3);
+    saveReadings("a", 1, 3610);
+    assertThat(takeEvents()).containsExactly("silent a0");
+
+    cluster.getNodes().forEach(node -> node.setClockOffsetMillis(-30_000));
+    assertThat(takeEvents()).isEmpty();
+    assertThat(takeEvents()).isEmpty();
+
+    saveRecords(createReadings("a", 1, 2, 0));
+    assertThat(takeEvents()).containsExactly("returned a0");
+  }
+
+  @Test
   void setRefusesMoreKeysThanItsMemory() {
     startCluster(3);
     saveReadings("a", 100, OLD_SECONDS);
