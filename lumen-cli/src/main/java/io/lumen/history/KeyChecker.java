@@ -110,10 +110,24 @@ final class KeyChecker {
         mutation.endNanos(), mutation.outcome().computeMinStoredVersion(mutation.version()));
     if (mutation.kind() == Kind.WRITE && mutation.outcome() == Outcome.SAVED) {
       Operation first = savedWritesByVersion.putIfAbsent(mutation.version(), mutation);
-      if (first != null && first.valueHash() != mutation.valueHash()) {
+      if (first == null || first.valueHash() == mutation.valueHash() || mayBeOvertaken(mutation)) {
+        return;
+      } else if (!mayBeOvertaken(first)) {
         reporter.report(Rule.OUTCOME, mutation, "another value of this version is SAVED");
       }
+      savedWritesByVersion.put(mutation.version(), mutation);
     }
+  }
+
+  /**
+   * Returns whether the client of {@code write} began a higher mutation during it. Its router then
+   * may have inferred SAVED, as docs/known-issues.md describes.
+   */
+  private boolean mayBeOvertaken(Operation write) {
+    return operations.stream()
+        .filter(it -> it.kind().isMutation() && it.client().equals(write.client()))
+        .filter(it -> it.startNanos() >= write.startNanos() && it.startNanos() <= write.endNanos())
+        .anyMatch(it -> !it.hasGeneration() || it.version().isAbove(write.version()));
   }
 
   /** {@code highest} is the highest version that {@code answer} can stand for. */

@@ -51,6 +51,8 @@ class HistoryCheckerTest {
           newest write is superseded | OUTCOME | 0 1 write 1 a SUPERSEDED; 2 3 write 2 b SAVED
           refusal supersedes         | OUTCOME | 0 1 write 2 b UNAVAILABLE; 2 3 write 1 a SUPERSEDED
           two values are saved       | OUTCOME | 0 2 write 1 a SAVED; 1 3 write 1 b SAVED
+          saved value is overtaken   |         | 0 4 write 1 a SAVED; 1 3 write 1 b SAVED; 4 5 write 2 a SAVED
+          higher write is later      | OUTCOME | 0 4 write 1 a SAVED; 1 3 write 1 b SAVED; 5 6 write 2 a SAVED
           superseded write is read   | OUTCOME | 0 1 write 2 b TIMEOUT; 2 3 write 1 a SUPERSEDED; 4 5 read 1 a OK
           superseded delete is read  | OUTCOME | 0 1 write 2 b TIMEOUT; 2 3 delete 1 0 SUPERSEDED; 4 5 read -1 0 OK
           stale write is read        | OUTCOME | 0 1 reset 32:none 0 TIMEOUT; 2 3 write 1 a STALE_GENERATION; 4 5 read 1 a OK

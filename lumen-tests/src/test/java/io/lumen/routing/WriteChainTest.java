@@ -95,6 +95,23 @@ class WriteChainTest {
     assertThat(listOutcomes(5)).containsExactly(SAVED, SAVED, null, SUPERSEDED, null);
   }
 
+  /**
+   * Expected to fail in the sense of docs/known-issues.md: it passes while the bug exists. After
+   * the cover, another writer has saved another value of sequence 2, and then sequence 3. The right
+   * outcome is SUPERSEDED, but the verdicts equal those of a write that sequence 5 has overtaken.
+   */
+  @Test
+  void infersSavedForAWriteThatAnotherWriterSupersededBesideALaterOne() {
+    addWrites(2, 5);
+    assertThat(coverWithAbsentKey()).containsExactly(1);
+    driver.markSent(1);
+
+    finishWrite(0, SUPERSEDED);
+    finishWrite(1, SAVED);
+
+    assertThat(listOutcomes(2)).containsExactly(SAVED, SAVED);
+  }
+
   /** Another writer has saved another value of sequence 2, and then sequence 3. */
   @Test
   void aCoveredWriteIsSupersededUnlessALaterHigherOneWasSent() {
