@@ -34,9 +34,6 @@ final class ChangeFetcher extends Fetcher {
   /** The most records of one sub-table, which has the finest stored digest. */
   private static final int SUB_TABLE_RECORDS = 1536;
 
-  /** The part of the byte limit that a request aims at, so that few replies are cut short. */
-  private static final double TARGET_FRACTION = 0.8;
-
   private static final int LISTING_COST_BYTES = Long.BYTES + BackgroundBudget.SCAN_COST_BYTES;
 
   /**
@@ -129,7 +126,8 @@ final class ChangeFetcher extends Fetcher {
       fingerprinter.encode(request).putInt(maxBytes);
       request.putLong(after.sourceCommit()).putLong(through.sourceCommit());
       int start = request.putInt(0).getSize();
-      long positionCount = Math.max(1, (long) (positionsPerByte * maxBytes * TARGET_FRACTION));
+      long positionCount =
+          Math.max(1, (long) (positionsPerByte * maxBytes * BackgroundBudget.TARGET_FRACTION));
       while (positionCount > 0
           && !queuedIntervals.isEmpty()
           && intervals.size() < RepairSource.MAX_INTERVALS

@@ -33,6 +33,9 @@ public final class BackgroundBudget {
 
   public static final int SCAN_COST_BYTES = 32;
 
+  /** The part of its byte limit that a step aims at, so that few replies are cut short. */
+  public static final double TARGET_FRACTION = 0.8;
+
   static final int MIN_STEP_BYTES = 16 << 10;
   static final int MAX_STEP_BYTES = 1 << 20;
 
@@ -55,9 +58,6 @@ public final class BackgroundBudget {
    * At the minimum rate, replacing every stored or missed record takes this long, which keeps P8.
    */
   private static final long FULL_REPAIR_NANOS = MINUTES.toNanos(8);
-
-  /** Steps achieve less than the minimum rate, so the bytes not stored yet count a quarter more. */
-  private static final int MARGIN_DIVISOR = 4;
 
   /** The cost of scanning a record twice and listing it once, for each of two sources. */
   private static final int COMPARISON_COST_BYTES = 2 * 3 * SCAN_COST_BYTES;
@@ -119,7 +119,7 @@ public final class BackgroundBudget {
 
   /** Sets the record bytes that the node may have missed, for the minimum rate. */
   public void setMissingBytes(long byteCount) {
-    missingBytes = byteCount + Math.max(0, byteCount - recordBytes.getAsLong()) / MARGIN_DIVISOR;
+    missingBytes = byteCount;
   }
 
   /** Returns whether a step of this priority must yield to live traffic now. */
@@ -155,7 +155,8 @@ public final class BackgroundBudget {
     double minRateWindowBytes =
         latencyNanos > MAX_LATENCY_NANOS
             ? windowBytes / 2.0
-            : minBytesPerNano * Math.max(latencyNanos, TARGET_LATENCY_NANOS);
+            : Math.max(minBytesPerNano, computeFullRepairRate() / TARGET_FRACTION)
+                * Math.max(latencyNanos, TARGET_LATENCY_NANOS);
     if (mustYield && priority == Priority.MINIMUM) {
       setWindowBytes(minRateWindowBytes);
       return minRateDelayNanos;
@@ -190,11 +191,17 @@ public final class BackgroundBudget {
             / Math.max(nowNanos - lastFinishNanos, TARGET_LATENCY_NANOS);
     lastFinishNanos = nowNanos;
     lastLiveBytes = liveTraffic.getWrittenBytes();
+    return Math.max(
+        Math.max(MIN_BYTES_PER_NANO, liveRate * fractionOfLiveWrites), computeFullRepairRate());
+  }
+
+  /**
+   * Returns the bytes per nanosecond that P8 needs. The window must allow them in partial steps.
+   */
+  private double computeFullRepairRate() {
     long fullRepairBytes =
         Math.max(recordBytes.getAsLong(), missingBytes)
             + COMPARISON_COST_BYTES * recordCount.getAsLong();
-    return Math.max(
-        Math.max(MIN_BYTES_PER_NANO, liveRate * fractionOfLiveWrites),
-        (double) fullRepairBytes / FULL_REPAIR_NANOS);
+    return (double) fullRepairBytes / FULL_REPAIR_NANOS;
   }
 }

@@ -63,6 +63,35 @@ class RepairRateTest extends RawRecordFixture {
     assertThat(store.getRecordCount()).isEqualTo(RECORD_COUNT + 1);
   }
 
+  /** The home stores as much as it has missed, so only the size of the steps sets the rate. */
+  @Test
+  void missedOverwritesConvergeOnALongRoundTrip() {
+    startCluster(3);
+    restartNodesWith(
+        new StorageConfig(128 << 20, 256 << 10, false, 4 << 20, 1 << 20, 4 << 20, false));
+    SimulatedNode home = getNode(2);
+    saveLargeRecords(1, 0);
+    isolateNodes(List.of(home));
+    client = getNode(0).getGateway();
+    runForSeconds(10);
+    saveLargeRecords(2, 0);
+    var network = cluster.getNetwork();
+    long delayNanos = MILLISECONDS.toNanos(200);
+    network.setConditions(network.getConditions().withDelay(delayNanos, delayNanos + 1));
+    network.heal();
+
+    for (int sequence = 3; sequence < 3 + 5 * 540; sequence++) {
+      var _ = startWrite(new RecordList().add(createKey(-1), sequence, new byte[1]));
+      cluster.getSimulation().runFor(MILLISECONDS.toNanos(200));
+    }
+
+    assertThat(
+            IntStream.range(0, RECORD_COUNT)
+                .filter(index -> inspectRecord(home, createKey(index)).getSequence(0) != 2)
+                .count())
+        .isZero();
+  }
+
   /** At the minimum rate of 64 KiB/s, the 4 MB would take a minute. */
   @Test
   void catchUpReplacesASlowFirstSource() {
@@ -137,15 +166,21 @@ class RepairRateTest extends RawRecordFixture {
             cluster.getAddresses().stream().filter(it -> !it.equals(node.getAddress())).toList());
     client = getNode(0).getGateway();
     runForSeconds(10);
+    saveLargeRecords(1, hashTagCount);
+    cluster.getNetwork().heal();
+  }
+
+  private void saveLargeRecords(long sequence, int hashTagCount) {
     for (int start = 0; start < RECORD_COUNT; start += BATCH_SIZE) {
       var records = new RecordList();
       for (int index = start; index < start + BATCH_SIZE; index++) {
         String hashTag = hashTagCount == 0 ? "" : "{" + index % hashTagCount + "}";
         records.add(
-            (Meters.UNTRACKED_KEY_PREFIX + index + hashTag).getBytes(UTF_8), 1, new byte[4096]);
+            (Meters.UNTRACKED_KEY_PREFIX + index + hashTag).getBytes(UTF_8),
+            sequence,
+            new byte[4096]);
       }
       saveRecords(records);
     }
-    cluster.getNetwork().heal();
   }
 }
