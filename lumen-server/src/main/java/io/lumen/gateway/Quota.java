@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A quarter of the limit is kept for the small first request of a connection, which so does not
  * queue behind batches. A request that is larger than the rest runs alone.
  *
- * <p>The requests behind a {@link #REPEATED_READS repeated read} keep their memory until it ends.
- * So it precedes all waiters, and one at a time may exceed the limit.
+ * <p>The requests behind a {@link #WHOLE_READS whole read} keep their memory until it ends. So it
+ * precedes all waiters, and one at a time may exceed the limit.
  */
 public final class Quota {
   /** The set index of a request whose keys may belong to several replica sets. */
@@ -26,8 +26,8 @@ public final class Quota {
   /** The set index of a request for no keys, such as one for the node's status. */
   public static final int NO_SET = -2;
 
-  /** The set index of a read that was admitted, and needs more memory; see {@link ReadLimit}. */
-  public static final int REPEATED_READS = -3;
+  /** The set index of the repetition of a truncated read; see {@link ReadLimit}. */
+  public static final int WHOLE_READS = -3;
 
   /** Covers one record of the largest size, in every encoding. */
   public static final int SMALL_REQUEST_BYTES = 128 << 10;
@@ -37,7 +37,7 @@ public final class Quota {
   private final Runnable resumeScheduler;
   private final Int2ObjectHashMap<Group> groupsBySetIndex = new Int2ObjectHashMap<>();
   private final Group mixedGroup = getGroup(MIXED_SETS);
-  private final Group repeatedGroup = getGroup(REPEATED_READS);
+  private final Group wholeReadGroup = getGroup(WHOLE_READS);
 
   /** The groups with waiters, which take turns. */
   private final SequencedSet<Group> waitingGroups = new LinkedHashSet<>();
@@ -74,6 +74,10 @@ public final class Quota {
     return isRoomAwaited && retainedBytes > smallLimitBytes;
   }
 
+  boolean hasWaiters() {
+    return !waitingGroups.isEmpty();
+  }
+
   boolean hasWaiters(int setIndex) {
     return !getGroup(setIndex).waiters.isEmpty();
   }
@@ -92,8 +96,8 @@ public final class Quota {
   }
 
   private @Nullable Share findNextWaiter() {
-    if (repeatedGroup.allowsFirstWaiter()) {
-      return repeatedGroup.waiters.getFirst();
+    if (wholeReadGroup.allowsFirstWaiter()) {
+      return wholeReadGroup.waiters.getFirst();
     }
     for (Group group : waitingGroups) {
       if (group.allowsFirstWaiter()) {
@@ -112,13 +116,13 @@ public final class Quota {
   }
 
   private boolean hasRoom(long byteCount, Group group) {
-    long awaitedBytes = group == repeatedGroup ? group.heldSharedBytes : sharedBytes;
+    long awaitedBytes = group == wholeReadGroup ? group.heldSharedBytes : sharedBytes;
     return sharedBytes + retainedBytes + byteCount <= sharedLimitBytes
         || (awaitedBytes == 0 && retainedBytes <= smallLimitBytes);
   }
 
   private void scheduleResume() {
-    if (!waitingGroups.isEmpty()) {
+    if (hasWaiters()) {
       resumeScheduler.run();
     }
   }
@@ -222,7 +226,7 @@ public final class Quota {
       release(Math.max(0, getHeldBytes() - byteCount));
     }
 
-    private long getHeldBytes() {
+    long getHeldBytes() {
       return heldSmallBytes + heldSharedBytes;
     }
 

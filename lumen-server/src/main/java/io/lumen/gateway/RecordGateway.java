@@ -161,8 +161,8 @@ public final class RecordGateway {
     // An eviction releases memory, which schedules the next call.
     if (replyQuota.isBlockedByRetainedBytes()) {
       evictLargest(Account::isSlowReader);
-    } else if (inputQuota.hasWaiters()) {
-      evictLargest(account -> account.isSlowReader() && account.input.getHeldBytes() > 0);
+    } else if (inputQuota.hasWaiters() || replyQuota.hasWaiters()) {
+      evictLargest(account -> account.isSlowReader() && account.holdsAwaitedMemory());
     }
     scheduleTick();
   }
@@ -215,10 +215,10 @@ public final class RecordGateway {
     public final Quota.Share reads;
 
     /**
-     * For the set index {@link Quota#REPEATED_READS}. Its wait outlasts the connection, because the
+     * For the set index {@link Quota#WHOLE_READS}. Its wait outlasts the connection, because the
      * repeated read is in flight.
      */
-    public final Quota.Share repeatedReads;
+    public final Quota.Share wholeReads;
 
     public final ReadLimit readLimit = new ReadLimit();
 
@@ -258,12 +258,17 @@ public final class RecordGateway {
           .new Share(onResume, () -> writeQuota.hasWaiters(replicaSetPredictor.getAsInt()));
       writes = writeQuota.new Share(onResume);
       reads = replyQuota.new Share(onResume);
-      repeatedReads = replyQuota.new Share(onResume);
+      wholeReads = replyQuota.new Share(onResume);
     }
 
     /** Returns whether the socket may be read. If not, the connection is resumed when it may. */
     public boolean requestRead() {
       return input.requestRead();
+    }
+
+    /** Returns false while the client has to read its replies before it gets further ones. */
+    public boolean acceptsReplies() {
+      return isClosed || channel.isWritable();
     }
 
     /** Returns whether memory is free for input that the connection cannot execute yet. */
@@ -418,6 +423,11 @@ public final class RecordGateway {
       }
       replyQuota.addRetainedBytes(byteCount - unsentBytes);
       unsentBytes = byteCount;
+    }
+
+    private boolean holdsAwaitedMemory() {
+      return (inputQuota.hasWaiters() && input.getHeldBytes() > 0)
+          || (replyQuota.hasWaiters() && reads.getHeldBytes() > 0);
     }
 
     private boolean isSlowReader() {

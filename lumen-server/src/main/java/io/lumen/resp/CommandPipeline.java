@@ -2,7 +2,9 @@ package io.lumen.resp;
 
 import io.lumen.client.LumenException;
 import io.lumen.gateway.Backend;
+import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.Quota;
+import io.lumen.gateway.ReadLimit;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
@@ -46,7 +48,7 @@ final class CommandPipeline {
   private final PipelineScratch scratch;
   private final Runnable onProgress;
 
-  /** This many of the largest records still fit in the result of one read. */
+  /** This many of the largest records still fit in one result, and in a quarter of the quota. */
   private final int maxGroupReadKeys;
 
   /**
@@ -80,6 +82,7 @@ final class CommandPipeline {
   private int groupRecordCount;
   private int groupByteCount;
   private int groupReadKeyCount;
+  private int groupValueLimit;
 
   /** {@code onProgress} must only schedule a call of {@link #writeReplies}. */
   CommandPipeline(RespService service, RecordGateway.Account account, Runnable onProgress) {
@@ -87,7 +90,10 @@ final class CommandPipeline {
     scratch = service.scratch;
     this.account = account;
     this.onProgress = onProgress;
-    maxGroupReadKeys = gateway.getLimits().maxResultBytes() / Records.MAX_BYTES;
+    GatewayLimits limits = gateway.getLimits();
+    maxGroupReadKeys =
+        (int) Math.min(limits.maxResultBytes(), limits.replyBytes() / 4) / Records.MAX_BYTES;
+    groupValueLimit = account.readLimit.getValueBytes();
   }
 
   boolean isEmpty() {
@@ -153,7 +159,7 @@ final class CommandPipeline {
     long reservedBytes =
         isWrite
             ? RecordGateway.computeWriteBytes(recordCount, encodedByteCount)
-            : gateway.computeResultBytes(recordCount);
+            : computeReadBytes(recordCount);
 
     int setIndex =
         gateway.findSetIndex(recordCount, index -> computePartition(arguments, stride * index));
@@ -171,6 +177,15 @@ final class CommandPipeline {
     }
     enqueue(run, command, recordCount, encodedByteCount);
     return true;
+  }
+
+  /** A hashed key that follows a write also retains that write, which no value limit bounds. */
+  private long computeReadBytes(int keyCount) {
+    long byteCount = gateway.computeResultBytes(keyCount, groupValueLimit);
+    for (int index = 0; index < keyCount; index++) {
+      byteCount += keyOrder.hasWrite(scratch.keyHashes.getInt(index)) ? Records.MAX_BYTES : 0;
+    }
+    return Math.min(byteCount, gateway.computeResultBytes(keyCount));
   }
 
   /**
@@ -233,6 +248,10 @@ final class CommandPipeline {
     return isWrite ? account.writes : account.reads;
   }
 
+  private Quota.Share getShare(Run run) {
+    return run.isWholeRead ? account.wholeReads : getShare(run.isWrite);
+  }
+
   /** Returns the matching open run with {@code byteCount} more reserved, or null to wait. */
   private @Nullable Run tryReserve(boolean isWrite, long readGroup, long byteCount, int setIndex) {
     Run run = findOpenRun(isWrite, readGroup);
@@ -247,6 +266,7 @@ final class CommandPipeline {
       run = scratch.takeRun();
       run.isWrite = isWrite;
       run.group = group;
+      run.valueLimit = groupValueLimit;
       run.readGroup = readGroup;
       openRuns.add(run);
     }
@@ -348,6 +368,7 @@ final class CommandPipeline {
       groupByteCount = 0;
       groupReadKeyCount = 0;
     }
+    groupValueLimit = account.readLimit.getValueBytes();
     startReadyRuns();
   }
 
@@ -358,7 +379,7 @@ final class CommandPipeline {
         long excessBytes =
             Math.max(0, run.reservedByteCount - RUN_OVERHEAD_BYTES - run.computeResultBytes());
         run.reservedByteCount -= excessBytes;
-        account.reads.release(excessBytes);
+        getShare(run).release(excessBytes);
       }
     }
     sealedRuns.removeIf(run -> run.state == Run.State.DONE);
@@ -370,11 +391,28 @@ final class CommandPipeline {
     for (Run run : sealedRuns) {
       boolean isBlocked = run.isWrite && run.readGroup >= firstUnfinishedReadGroup;
       if (run.state == Run.State.WAITING && !isBlocked) {
-        run.start(account.backend, onProgress);
+        run.start(account.backend, account.readLimit, onProgress);
+      } else if (run.state == Run.State.TRUNCATED && firstUnfinishedReadGroup == group) {
+        tryStartWholeRead(run);
       }
       if (!run.isWrite) {
         firstUnfinishedReadGroup = Math.min(firstUnfinishedReadGroup, run.group);
       }
+    }
+  }
+
+  /**
+   * Only the first unfinished read may, so that no holder of {@link Quota#WHOLE_READS} waits for
+   * another read that needs it. The audit has already counted its keys.
+   */
+  private void tryStartWholeRead(Run run) {
+    long byteCount = RUN_OVERHEAD_BYTES + gateway.computeResultBytes(run.records.size());
+    if (account.acceptsReplies() && account.wholeReads.tryAcquire(byteCount, Quota.WHOLE_READS)) {
+      account.reads.release(run.reservedByteCount);
+      run.reservedByteCount = byteCount;
+      run.isWholeRead = true;
+      run.valueLimit = ReadLimit.NONE;
+      run.start(gateway.getBackend(), account.readLimit, onProgress);
     }
   }
 
@@ -438,7 +476,7 @@ final class CommandPipeline {
   }
 
   private void retireRun(Run run) {
-    getShare(run.isWrite).release(run.reservedByteCount);
+    getShare(run).release(run.reservedByteCount);
     scratch.recycleRun(run);
     if (isEmpty()) {
       if (keyOrder.getCapacity() > MAX_GROUP_RECORDS) {

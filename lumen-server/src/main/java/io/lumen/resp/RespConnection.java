@@ -135,6 +135,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     // Requests in flight still end normally, which releases their memory.
     beginClosing("");
+    scheduleProcessing();
     if (progressCheck != null) {
       // The timer would keep the closed connection reachable.
       progressCheck.cancel(false);

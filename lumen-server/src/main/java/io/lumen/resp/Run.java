@@ -4,6 +4,7 @@ import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.gateway.Backend;
 import io.lumen.gateway.Failures;
+import io.lumen.gateway.ReadLimit;
 import io.lumen.gateway.WriteResult;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
@@ -19,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The records of several commands that go to the Router as one request, and their replies. */
 final class Run {
-  /** WAITING to RUNNING to DONE. */
+  /** WAITING to RUNNING to DONE. A read may go through TRUNCATED and RUNNING once more. */
   enum State {
     WAITING,
     RUNNING,
+    TRUNCATED,
     DONE
   }
 
@@ -43,6 +45,12 @@ final class Run {
   /** What the run holds of the gateway's quota for writes or for reads. */
   long reservedByteCount;
 
+  /** A read's {@link ReadLimit}. */
+  int valueLimit;
+
+  /** Whether it is the repetition of a truncated read, which has a share of its own. */
+  boolean isWholeRead;
+
   State state = State.WAITING;
 
   private Outcome[] outcomes = {};
@@ -62,7 +70,7 @@ final class Run {
   private @Nullable Int2ObjectHashMap<RecordList> newerWritesByIndex;
 
   /** Sends the request. {@code onEnd} may run before this returns. */
-  void start(Backend backend, Runnable onEnd) {
+  void start(Backend backend, ReadLimit readLimit, Runnable onEnd) {
     state = State.RUNNING;
     if (isWrite) {
       if (outcomes.length < records.size()) {
@@ -74,8 +82,9 @@ final class Run {
               .thenCompose(_ -> readStoredVersions(backend))
               .thenAccept(versions -> finishWrite(versions, onEnd)));
     } else {
+      ReadLimit.applyLimit(records, valueLimit);
       Failures.requireSuccess(
-          backend.readEach(records).thenAccept(read -> finishRead(read, onEnd)));
+          backend.readEach(records).thenAccept(read -> finishRead(read, readLimit, onEnd)));
     }
   }
 
@@ -98,9 +107,14 @@ final class Run {
     onEnd.run();
   }
 
-  private void finishRead(ReadResult read, Runnable onEnd) {
-    result = read;
-    state = State.DONE;
+  private void finishRead(ReadResult read, ReadLimit readLimit, Runnable onEnd) {
+    if (readLimit.recordResult(read.records(), valueLimit)) {
+      read.records().release();
+      state = State.TRUNCATED;
+    } else {
+      result = read;
+      state = State.DONE;
+    }
     onEnd.run();
   }
 
@@ -273,6 +287,7 @@ final class Run {
       result.records().release();
     }
     reservedByteCount = 0;
+    isWholeRead = false;
     state = State.WAITING;
     batchedIndexes.clear();
     storedVersionsByIndex = Map.of();

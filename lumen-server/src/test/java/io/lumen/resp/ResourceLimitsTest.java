@@ -58,15 +58,18 @@ class ResourceLimitsTest {
     client.call("METER.PUT", "k", "1", LARGEST_VALUE);
     client.isReadingReplies = false;
 
-    client.send("GET k\r\n".repeat(500));
-    assertThat(client.receiveAll()).isEmpty();
+    // The first reads are all admitted, because their values are not yet known to be large.
+    for (int burst = 0; burst < 2; burst++) {
+      client.send("GET k\r\n".repeat(500));
+      assertThat(client.receiveAll()).isEmpty();
+    }
 
     assertThat(client.config().isAutoRead()).isFalse();
     assertThat(fixture.service.gateway.getBufferedByteCount()).isLessThan(MEMORY_BYTES);
     assertThat(fixture.connect().call("EXISTS", "k")).isEqualTo(":1\r\n");
     client.isReadingReplies = true;
     client.flush();
-    assertThat(client.receiveAll()).hasSize(500 * ("$65536\r\n".length() + 65_536 + 2));
+    assertThat(client.receiveAll()).hasSize(1000 * ("$65536\r\n".length() + 65_536 + 2));
     assertThat(client.config().isAutoRead()).isTrue();
   }
 
@@ -115,7 +118,7 @@ class ResourceLimitsTest {
   @Test
   @SuppressWarnings("FutureReturnValueIgnored")
   void delaysLargeReadsUntilAClosedConnectionReturnsItsBudget() {
-    String largeRead = "MGET" + " k".repeat(100) + "\r\n";
+    String largeRead = "MGET" + " k".repeat(5000) + "\r\n";
     Client waiting = fixture.connect();
     Client single = fixture.connect();
 
@@ -127,6 +130,6 @@ class ResourceLimitsTest {
     client.close();
     client.receiveAll();
     assertThat(single.receiveAll()).isEqualTo("$-1\r\n");
-    assertThat(waiting.receiveAll()).isEqualTo("*100\r\n" + "$-1\r\n".repeat(100));
+    assertThat(waiting.receiveAll()).isEqualTo("*5000\r\n" + "$-1\r\n".repeat(5000));
   }
 }
