@@ -134,8 +134,9 @@ public final class SilentLister {
               || ((++stepCount >= MAX_STEPS_PER_LISTING || reply.isFull()) && reply.canEndAt(end));
       if (isComplete) {
         ByteBuffer body = reply.encode(end, cutoff);
+        Call waitingCall = call; // The action must not retain this listing and its versions.
         context.committer.runWhenDurable(
-            requiredCommit, body.remaining(), () -> call.replyPaced(Status.OK, body));
+            requiredCommit, body.remaining(), () -> waitingCall.replyPaced(Status.OK, body));
       }
       return isComplete;
     }

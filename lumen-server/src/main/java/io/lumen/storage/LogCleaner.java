@@ -246,7 +246,7 @@ final class LogCleaner {
     double share = isUrgent ? 1 : pace.getSweepFraction();
     copyBudgetBytes = Math.max(timedBytes, Math.min(computeCopyBudgetBytes(), MAX_STEP_COPY_BYTES));
     copyEndBytes = log.getOpenBuffer().getPayloadBytes() + getCopySpaceBytes();
-    long slotCount = Math.min((long) (tables.getSlotCount() * share) + 1, MAX_STEP_SLOTS);
+    long slotCount = Math.min((long) (tables.getSlotCount() * share) + 1, getMaxStepSlots());
     AgeFilter filter =
         AgeFilter.forCommitsBefore(log.getOpenCommit(), target.commit(), nextTargetCommit);
     if (currentSweep.scanSlots(slotCount, filter)) {
@@ -254,6 +254,16 @@ final class LogCleaner {
       metadata.markDirtyBefore(target.commit());
       startPosition = target.position();
     }
+  }
+
+  /** On a full disk, the padding of a pass's commits must stay a small part of what it frees. */
+  private long getMaxStepSlots() {
+    if (!isStepUrgent || !log.isDiskFull()) {
+      return MAX_STEP_SLOTS;
+    }
+    long maxStepCount =
+        segments.getFirst().getSize() / Disk.BLOCK_BYTES / SegmentPool.LIVE_BYTES_PER_PADDING_BYTE;
+    return Math.max(MAX_STEP_SLOTS, tables.getSlotCount() / Math.max(1, maxStepCount) + 1);
   }
 
   /** Adds a margin of a sixteenth of a pass, for the growth of the live bytes. */

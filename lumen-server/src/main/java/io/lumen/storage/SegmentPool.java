@@ -27,8 +27,8 @@ final class SegmentPool {
   private static final long FULL_DISK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int SEGMENTS_PER_LIVE_DATA = 12;
 
-  /** Copies of 64 KiB or more in each commit take at most this much padding. */
-  private static final int LIVE_BYTES_PER_PADDING_BYTE = 16;
+  /** The {@link LogCleaner}'s commits on a full disk have at most this much padding. */
+  static final int LIVE_BYTES_PER_PADDING_BYTE = 16;
 
   private final Disk disk;
   private final Segments segments;
