@@ -1,6 +1,6 @@
 # Overlapping writes without a second commit
 
-Status: current.
+Status: current; [what a chain may infer](../bugs/history/two-values-both-saved.md) has narrowed since.
 
 ## Problem
 

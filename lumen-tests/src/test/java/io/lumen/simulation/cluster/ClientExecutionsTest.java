@@ -6,6 +6,7 @@ import io.lumen.client.ChangePage;
 import io.lumen.feed.ChangeFeed;
 import io.lumen.feed.FeedFilter;
 import io.lumen.network.Address;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Executions in which a client counts the votes. {@link Script} names the nodes. */
 class ClientExecutionsTest {
@@ -76,22 +79,28 @@ class ClientExecutionsTest {
     assertThat(script.getRing().getEpoch()).isEqualTo(1);
   }
 
-  @Test
-  void listOfRolledBackRunConfirmsNoChange() {
+  /** The first partition of the listing selects the home that sends the values. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void listOfRolledBackRunConfirmsNoChange(int partitionOffset) {
     Gateway client = addConnectedClient();
-    List<FrameRule> rules = holdRequests(client, FrameType.REPLICATE, b);
-    holdRequests(client, FrameType.REPLICATE, c);
     SimulatedDisk.Snapshot snapshot = isolateAndTakeSnapshot();
-    var _ = script.startWrite(client, script.meter);
-    script.runFor(30);
+    // Each refused attempt lengthens the next one's timeout, which must outlast A's restart.
+    List<FrameRule> refusals = Stream.of(a, b, c).map(it -> refuseListings(client, it)).toList();
+    int partition = script.meter.partition;
     var filter =
-        FeedFilter.create(new PartitionRange(script.meter.partition, script.meter.partition), null);
+        FeedFilter.create(new PartitionRange(partition - partitionOffset, partition), null);
     CompletableFuture<ChangePage> page =
         CompletableFuture.completedFuture(ChangePage.FIRST_CURSOR)
             .thenComposeAsync(
                 cursor -> ChangeFeed.readPage(client.router(), cursor, filter, 10),
                 client.thread()::execute);
-    script.runFor(30);
+    script.runFor(200);
+    refusals.forEach(cluster.getNetwork()::removeRule);
+    List<FrameRule> rules = holdRequests(client, FrameType.REPLICATE, b);
+    holdRequests(client, FrameType.REPLICATE, c);
+    var _ = script.startWrite(client, script.meter);
+    script.runFor(60);
     a.powerOff();
     a.getDisk().restore(snapshot);
     cluster.getNetwork().heal();
@@ -179,6 +188,27 @@ class ClientExecutionsTest {
   private SimulatedDisk.Snapshot isolateAndTakeSnapshot() {
     cluster.getNetwork().partition(listAddresses(a), listAddresses(b, c, d));
     return a.getDisk().takeSnapshot();
+  }
+
+  /** Makes the client's listings require an epoch that {@code home} lacks. */
+  private FrameRule refuseListings(Gateway client, SimulatedNode home) {
+    return cluster
+        .getNetwork()
+        .addRule(
+            FrameRule.rewriteFrames(
+                client.getAddress(),
+                home.getAddress(),
+                frame -> frame.type() == FrameType.LIST_CHANGES,
+                frame ->
+                    new Frame(
+                        frame.type(),
+                        frame.status(),
+                        frame.requestId(),
+                        frame.epoch() + 1,
+                        frame.epoch() + 1,
+                        frame.durableCommit(),
+                        frame.allowance(),
+                        frame.body())));
   }
 
   private List<FrameRule> holdRequests(Gateway client, FrameType type, SimulatedNode home) {
