@@ -5,8 +5,8 @@ up to the first 3 s without any are judged. The control leaves out the CPU limit
 """
 
 from harness.checks import log_message
-from harness.cpu import CpuLimit
-from harness.load import Load, count_failures
+from cpu import CpuLimit
+from load import Load, count_failures
 
 NODE_CPU_PERCENT = 5
 

@@ -7,8 +7,8 @@ Needs about 8 CPUs.
 """
 
 from harness.checks import HarnessError, log_message
-from harness.cpu import CpuLimit
-from harness.load import Load, count_failures
+from cpu import CpuLimit
+from load import Load, count_failures
 
 NODE_CPU_PERCENT = 10
 CLIENT_COUNT = 200

@@ -6,8 +6,8 @@ the limit applies from second 42, and the next 12 s are judged. Needs about 8 CP
 """
 
 from harness.checks import log_message
-from harness.cpu import CpuLimit
-from harness.load import Load, count_failures
+from cpu import CpuLimit
+from load import Load, count_failures
 
 WRITE_RATE = 9000
 CLIENT_CPU_PERCENT = 140

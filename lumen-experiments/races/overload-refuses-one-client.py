@@ -5,8 +5,8 @@ seconds 10 to 25 are judged. The control leaves out the CPU limit, and shows the
 """
 
 from harness.checks import HarnessError, log_message
-from harness.cpu import CpuLimit
-from harness.load import Load, count_failures
+from cpu import CpuLimit
+from load import Load, count_failures
 
 NODE_CPU_PERCENT = 15
 WRITE_RATE = 70_000

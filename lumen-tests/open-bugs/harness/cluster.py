@@ -9,14 +9,16 @@ from harness.release import LAUNCHER, finish_command, start_lumen
 
 
 class Cluster:
-    """memory_limit, node_options, seeds and the credentials apply to the nodes that are created later."""
+    """The settings, the seeds and the credentials apply to the nodes that are created later."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, subnet=1):
         self.directory = directory
+        self.subnet = subnet
         self.nodes = []
         self.seeds = []
         self.memory_limit = "256m"
         self.node_options = []
+        self.node_environment = {}
         self.credentials = None
         self.tls_context = None
         self.token = None
@@ -31,13 +33,13 @@ class Cluster:
         self.tls_context.check_hostname = False
 
     def create_node(self, name=None, seeds=None):
-        """Returns a node that is not started, at an unused address in its rack's subnet, 127.1.RACK.0/24.
+        """Returns a node that is not started, at an unused address in its rack's subnet, 127.SUBNET.RACK.0/24.
 
         Node i is node-i in rack i mod 3. With a name, the first letter (a, b or c) selects the rack.
         """
         index = len(self.nodes)
         rack_index = "abc".index(name[0]) if name else index % 3
-        host = f"127.1.{rack_index}.{index + 1}"
+        host = f"127.{self.subnet}.{rack_index}.{index + 1}"
         self.nodes.append(Node(self, name or f"node-{index}", f"rack-{rack_index}", host, seeds or self.seeds))
         return self.nodes[-1]
 
@@ -80,7 +82,7 @@ class Cluster:
     def start_command(self, name, *arguments, seed=None, **options):
         credentials_options = ["--credentials", self.credentials] if self.credentials else []
         seeds = seed.address if seed else ",".join(self.seeds)
-        return start_lumen(name, "--seed", seeds, *credentials_options, *arguments, **options)
+        return start_lumen(*name.split(), "--seed", seeds, *credentials_options, *arguments, **options)
 
     def run_command(self, *arguments, **options):
         return finish_command(self.start_command(*arguments, **options))

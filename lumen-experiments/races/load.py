@@ -7,7 +7,7 @@ import threading
 import time
 
 from harness.checks import log_message, require_condition, wait_until
-from harness.java import JavaProgram
+from java import JavaProgram
 from harness.release import HOME_DIRECTORY
 
 LOAD_INDEXES = itertools.count()

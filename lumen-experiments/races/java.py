@@ -9,7 +9,7 @@ from pathlib import Path
 from harness.checks import HarnessError, log_message, require_condition, run_program
 from harness.release import HOME_DIRECTORY
 
-DRIVER_DIRECTORY = Path(__file__).resolve().parent.parent / "drivers"
+DRIVER_DIRECTORY = Path(__file__).resolve().parent / "drivers"
 
 
 @functools.cache

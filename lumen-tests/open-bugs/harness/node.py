@@ -9,6 +9,12 @@ from harness.checks import log_message
 from harness.release import HTTP_PORT, PEER_PORT, start_lumen
 
 
+def parse_metrics(text):
+    """Returns each sample by its name and labels."""
+    samples = (line.rsplit(" ", 1) for line in text.splitlines() if line and not line.startswith("#"))
+    return {name: float(value) for name, value in samples}
+
+
 class Node:
     """The attributes take effect at the next start."""
 
@@ -22,7 +28,8 @@ class Node:
         self.log_path = cluster.directory / f"{name}-{host}.log"
         self.memory_limit = cluster.memory_limit
         self.options = list(cluster.node_options)
-        self.environment = {}
+        self.environment = dict(cluster.node_environment)
+        self.warm_up = "0"
         self.process = None
         self.credentials = cluster.credentials and shutil.copytree(
             cluster.credentials, cluster.directory / f"{name}-{host}-credentials",
@@ -37,8 +44,8 @@ class Node:
         with open(self.log_path, "ab") as log_file:
             self.process = start_lumen(
                 "node", "--name", self.name, "--rack", self.rack, "--host", self.host,
-                "--data-directory", self.data_directory, "--seeds", ",".join(self.seeds), "--warm-up", "0",
-                "--memory-limit", self.memory_limit, *credentials_options, *self.options,
+                "--data-directory", self.data_directory, "--seeds", ",".join(self.seeds),
+                "--warm-up", self.warm_up, "--memory-limit", self.memory_limit, *credentials_options, *self.options,
                 environment=self.environment, stdout=log_file, stderr=log_file)
         return self
 
@@ -85,6 +92,12 @@ class Node:
         """Returns an empty dictionary unless the HTTP status is 200."""
         status, body = self.send_request("GET", path)
         return json.loads(body) if status == 200 else {}
+
+    def get_metric(self, name):
+        return parse_metrics(self.send_request("GET", "/metrics")[1])[name]
+
+    def read_audit_entries(self):
+        return [json.loads(line) for line in (self.data_directory / "audit.log").read_text().splitlines()]
 
     def get_status(self):
         return self.fetch_json("/v1/status")

@@ -1,1 +1,0 @@
-"""The shared code of the scripts that lumen-experiments/races/run starts."""

@@ -1,0 +1,1 @@
+"""The shared code of the scripts that lumen-tests/open-bugs/run and lumen-experiments/races/run start."""
