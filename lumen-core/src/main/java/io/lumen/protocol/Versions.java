@@ -17,8 +17,11 @@ public record Versions(
   /** The feature level from which a client's write raises a key's generation, also to a time. */
   public static final int GENERATION_LEVEL = 4;
 
+  /** The feature level of the formats that release 0.4.0 lacks. */
+  public static final int LEVEL_5 = 5;
+
   /** This release. Raise the feature level with each stored or wire feature that is added. */
-  public static final Versions CURRENT = new Versions(PREVIOUS_PROTOCOL, 4, GENERATION_LEVEL, 0);
+  public static final Versions CURRENT = new Versions(PREVIOUS_PROTOCOL, 4, LEVEL_5, 0);
 
   /** Release 0.1.0, which sends no range. */
   public static final Versions PROTOCOL_1 = new Versions(1, 1, 1, 0);

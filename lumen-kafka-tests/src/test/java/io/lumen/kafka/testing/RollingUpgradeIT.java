@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class RollingUpgradeIT extends KafkaTestBase {
   private static final List<String> UPGRADED_NODES =
       List.of("node-0", "node-1", "node-2", "node-3");
-  private static final int NEW_FEATURE_LEVEL = 4;
+  private static final int NEW_FEATURE_LEVEL = 5;
   private static final int TICK_MILLIS = 10;
 
   /** The previous release deletes or resets these keys at {@link #OLD_SEQUENCE}. */
