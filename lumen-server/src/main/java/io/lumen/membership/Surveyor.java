@@ -1,6 +1,7 @@
 package io.lumen.membership;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.membership.Message.ReportAnswer;
 import io.lumen.membership.Message.ReportRequest;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Surveyor {
   private static final int ATTEMPT_COUNT = 3;
+
+  /** The longest supported round trip, for which a healthy peer is awaited. */
+  private static final long MAX_ROUND_TRIP_NANOS = SECONDS.toNanos(1);
 
   /** The answers to one burst fit in the default UDP receive buffer. */
   private static final int BURST_SIZE = 64;
@@ -102,14 +106,28 @@ final class Surveyor {
   }
 
   private void startAttempt(Run current, int remainingAttemptCount) {
-    if (remainingAttemptCount == 0 || current.unansweredPeers.isEmpty()) {
-      finishRun(current);
-    } else {
+    if (remainingAttemptCount > 0 && !current.unansweredPeers.isEmpty()) {
       sendBursts(
           current,
           List.copyOf(current.unansweredPeers.values()),
           () -> startAttempt(current, remainingAttemptCount - 1));
+    } else if (current.unansweredPeers.values().stream()
+        .allMatch(peer -> isSilent(peer, current))) {
+      finishRun(current);
+    } else {
+      // The answer to the first attempt gets one attempt's timeout beyond the round trip.
+      long remainingNanos = MAX_ROUND_TRIP_NANOS - (ATTEMPT_COUNT - 1) * attemptTimeoutNanos;
+      scheduler.schedule(Math.max(0, remainingNanos), () -> finishRun(current));
     }
+  }
+
+  /**
+   * Returns whether this node finds the peer's heartbeats late, or an answer lists it as paused.
+   */
+  private static boolean isSilent(Peer peer, Run current) {
+    return (peer.assessment != null && peer.assessment.isSilent())
+        || current.reports.values().stream()
+            .anyMatch(report -> report.pausedDiskIds().contains(peer.record.diskId()));
   }
 
   private void sendBursts(Run current, List<Peer> peers, Runnable timeoutHandler) {
