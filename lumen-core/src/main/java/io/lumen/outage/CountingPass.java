@@ -1,9 +1,11 @@
 package io.lumen.outage;
 
 import io.lumen.client.LumenException;
+import io.lumen.protocol.Partitions;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.Router;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
@@ -11,6 +13,7 @@ import java.util.function.IntPredicate;
 final class CountingPass implements SilentPass.Visitor {
   private final SilentQuery query;
   private final PrefixCounts counts = new PrefixCounts();
+  private final BitSet listedPartitions = new BitSet();
 
   private CountingPass(SilentQuery query) {
     this.query = query;
@@ -27,7 +30,11 @@ final class CountingPass implements SilentPass.Visitor {
   @Override
   public IntPredicate visitSummary(SilentSummary summary) {
     summary.addCounts(counts);
-    return partition -> !summary.isCounted(partition);
+    PartitionRange range = summary.getRange();
+    for (int partition = range.first(); partition <= range.last(); partition++) {
+      listedPartitions.set(partition, !summary.isCounted(partition));
+    }
+    return listedPartitions::get;
   }
 
   @Override
@@ -35,7 +42,9 @@ final class CountingPass implements SilentPass.Visitor {
     return (versions, isLast) -> {
       for (int index = 0; index < versions.size(); index++) {
         byte[] key = versions.getKey(index);
-        counts.add(Arrays.copyOf(key, Math.min(key.length, query.prefixLength())), 1);
+        if (listedPartitions.get(Partitions.compute(key))) {
+          counts.add(Arrays.copyOf(key, Math.min(key.length, query.prefixLength())), 1);
+        }
       }
     };
   }

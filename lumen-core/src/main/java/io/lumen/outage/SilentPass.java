@@ -27,11 +27,14 @@ final class SilentPass {
   private static final int MAX_LISTINGS_PER_LANE = 8;
   private static final int PAGE_KEYS = 5000;
 
+  /** One request lists this many keys, so a joined range takes one round trip. */
+  private static final int MAX_JOINED_KEYS = 2000;
+
   interface Visitor {
     /** Takes what the summary has, and returns which of its partitions must be listed. */
     IntPredicate visitSummary(SilentSummary summary);
 
-    /** Returns the receiver of the pages of {@code range}. */
+    /** Returns the receiver of the pages of {@code range}, which may include other partitions. */
     PageVisitor startListing(PartitionRange range);
 
     /** The pass goes on with the next range, unless this throws. */
@@ -116,8 +119,13 @@ final class SilentPass {
       return CompletableFuture.allOf();
     }
     PartitionRange covered = summary.getRange();
+    List<PartitionRange> runs = PartitionRuns.findRuns(covered, visitor.visitSummary(summary));
+    // Scattered changes would otherwise take one round trip for every few partitions.
     var listedRanges =
-        new ArrayDeque<>(PartitionRuns.findRuns(covered, visitor.visitSummary(summary)));
+        new ArrayDeque<>(
+            runs.size() <= MAX_LISTINGS_PER_LANE
+                ? runs
+                : PartitionRuns.joinRuns(runs, summary::estimateKeyCount, MAX_JOINED_KEYS));
     return runLanes(listedRanges, MAX_LISTINGS_PER_LANE, this::listRange)
         .thenCompose(
             unused ->

@@ -131,6 +131,19 @@ final class SilentSummary implements IntervalQuery.Collector {
     return replies.get(0).getSection(partition).silentDigest();
   }
 
+  /** Returns one home's count of the partition's silent keys, or a large one if it has none. */
+  long estimateKeyCount(int partition) {
+    int[] entries = replies.isEmpty() ? null : replies.get(0).getSection(partition).entries();
+    if (entries == null) {
+      return Integer.MAX_VALUE;
+    }
+    long keyCount = 0;
+    for (int index = 1; index < entries.length; index += 2) {
+      keyCount += entries[index];
+    }
+    return keyCount;
+  }
+
   /** Returns whether {@link #addCounts} includes the partition. */
   boolean isCounted(int partition) {
     return isAgreed(partition) && replies.get(0).getSection(partition).entries() != null;
