@@ -1,6 +1,6 @@
 # `DBSIZE` answered without a quorum
 
-Status: fixed.
+Status: fixed; [a count at a quorum](../history/dbsize-omits-saved-keys.md) has replaced this fix.
 
 **Found by** an independent gateway tester (a model). A node that was cut off answered 1,000 while the cluster had 3,000 keys.
 

@@ -1,6 +1,6 @@
 # `DBSIZE` was a third too low while all homes were full
 
-Status: fixed.
+Status: fixed; [a count at a quorum](../history/dbsize-omits-saved-keys.md) has replaced this fix.
 
 **Found by** an independent tester (a model). With limits of 16, 24 and 24 MB, `DBSIZE` returned 14,220 for 21,407 saved keys.
 

@@ -179,7 +179,12 @@ public enum FrameType {
    * Counts as a delete in each partition of the receiver. The reply is the int32 epoch of those
    * partitions, once that is durable. It needs level 4.
    */
-  REQUEST_ERASURE(Role.WRITE);
+  REQUEST_ERASURE(Role.WRITE),
+  /**
+   * Whole partitions; the reply has the count and the digest of the keys with a reading in each. It
+   * needs level 5.
+   */
+  SUMMARIZE_KEYS(Role.READ);
 
   private final Role requiredRole;
 

@@ -12,6 +12,7 @@ import java.util.function.LongFunction;
  *
  * @param replyBytes the usual size of a reply
  * @param collectorFactory gets the end of the requested part, once for each attempt
+ * @param skippedHomeMask the homes that the first attempt omits, if the others are a quorum
  */
 public record IntervalQuery<C extends IntervalQuery.Collector>(
     FrameType type,
@@ -19,7 +20,18 @@ public record IntervalQuery<C extends IntervalQuery.Collector>(
     long to,
     ByteBuffer parameters,
     int replyBytes,
-    LongFunction<C> collectorFactory) {
+    LongFunction<C> collectorFactory,
+    int skippedHomeMask) {
+  /** Creates a query that goes to every voting home. */
+  public IntervalQuery(
+      FrameType type,
+      long from,
+      long to,
+      ByteBuffer parameters,
+      int replyBytes,
+      LongFunction<C> collectorFactory) {
+    this(type, from, to, parameters, replyBytes, collectorFactory, 0);
+  }
 
   /** Receives the replies of one attempt. */
   public interface Collector {

@@ -96,11 +96,19 @@ final class KeyListing extends Operation {
     if (route instanceof Route.Forwarded forwarded) {
       forward(forwarded.homeIndex(), body, attempt);
     } else {
+      int reducedMask = homeMask & ~request.skippedHomeMask();
+      int askedMask =
+          !isResend() && destination.homes().isQuorum(reducedMask) ? reducedMask : homeMask;
       attempt.round =
           destination
               .coordinator()
               .listKeys(
-                  destination.homes(), homeMask, request.type(), body, getDeadlineNanos(), attempt);
+                  destination.homes(),
+                  askedMask,
+                  request.type(),
+                  body,
+                  getDeadlineNanos(),
+                  attempt);
     }
     return attempt;
   }

@@ -38,6 +38,7 @@ import io.lumen.repair.StopPulls;
 import io.lumen.replication.ChangeLister;
 import io.lumen.replication.ErasureHandler;
 import io.lumen.replication.ForwardedRequests;
+import io.lumen.replication.KeySummarizer;
 import io.lumen.replication.ParallelReplica;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
@@ -47,6 +48,7 @@ import io.lumen.replication.SilentLister;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
+import io.lumen.routing.KeyCounter;
 import io.lumen.routing.Router;
 import io.lumen.routing.RouterConfig;
 import io.lumen.routing.RouterEnvironment;
@@ -114,6 +116,7 @@ public final class Node implements StatusSource {
   private final RingChanger ringChanger;
   private final RequestHandlers handlers;
   private final Router router;
+  private final KeyCounter keyCounter;
   private final NodeLifecycle lifecycle;
 
   /** The part of the event loop's load that is not repair. */
@@ -183,6 +186,7 @@ public final class Node implements StatusSource {
         new ClusterMonitor(this, scheduler, profile.membership.heartbeatIntervalNanos());
     startupCheck = new StartupCheck(context, voting, links);
     router = createRouter(context, links, routerConfig, environment.random().split());
+    keyCounter = new KeyCounter(router, routerConfig.timeoutNanos());
     forwarded = new ForwardedRequests(context, epochFence, router, routerConfig.maxQueuedBytes());
     inactiveHomes = new InactiveHomes(context, membership);
     catchUp =
@@ -233,6 +237,7 @@ public final class Node implements StatusSource {
             new ParallelReplica(context, epochFence, writer, reader),
             new SilentLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
             new SharedCounts(router),
+            new KeySummarizer(context, voting, epochFence, routerConfig.maxQueuedBytes()),
             new ChangeLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
             new ErasureHandler(context, voting),
             new SealResolver(context, links.getPool(), sealAcceptor, routerConfig.maxQueuedBytes()),
@@ -307,6 +312,10 @@ public final class Node implements StatusSource {
   /** Returns the router of the RESP and HTTP ports. */
   public Router getRouter() {
     return router;
+  }
+
+  public KeyCounter getKeyCounter() {
+    return keyCounter;
   }
 
   /** Lets the node send less often on a busy machine. Callable from any thread. */

@@ -232,7 +232,7 @@ public final class NodeProcess implements AutoCloseable {
     var gateway =
         new RecordGateway(
             new Backend.Routed(
-                node.getRouter(), node.getDirectory(), node.getClusterMonitor()::countKeys),
+                node.getRouter(), node.getDirectory(), node.getKeyCounter()::countKeys),
             scheduler,
             plan.gateway);
     var resp =

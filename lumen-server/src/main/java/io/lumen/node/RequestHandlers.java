@@ -15,6 +15,7 @@ import io.lumen.replication.Acknowledgements;
 import io.lumen.replication.ChangeLister;
 import io.lumen.replication.ErasureHandler;
 import io.lumen.replication.ForwardedRequests;
+import io.lumen.replication.KeySummarizer;
 import io.lumen.replication.ParallelReplica;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
@@ -35,6 +36,7 @@ record RequestHandlers(
     ParallelReplica parallelReplica,
     SilentLister silentLister,
     SharedCounts silentCounts,
+    KeySummarizer keySummarizer,
     ChangeLister changeLister,
     ErasureHandler erasureHandler,
     SealResolver sealResolver,
@@ -65,6 +67,7 @@ record RequestHandlers(
       case PROBE -> replicaReader.handleProbe(call, frame);
       case LIST_VERSIONS, LIST_KEYED_VERSIONS -> replicaReader.handleListVersions(call, frame);
       case LIST_SILENT, SUMMARIZE_SILENT -> silentLister.handleListSilent(call, frame);
+      case SUMMARIZE_KEYS -> keySummarizer.handleSummarizeKeys(call, frame);
       case LIST_CHANGES -> changeLister.handleListChanges(call, frame);
       case REQUEST_ERASURE -> erasureHandler.handleRequestErasure(call);
       case COUNT_SILENT -> call.reply(silentCounts.pollCount(frame.body()));

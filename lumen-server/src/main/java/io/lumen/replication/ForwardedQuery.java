@@ -31,6 +31,7 @@ final class ForwardedQuery implements IntervalQuery.Collector {
     Positions.checkInterval(from, to);
     ByteBuffer parameters = source.getRemainder();
     var checked = new ByteSource(parameters.duplicate().order(parameters.order()));
+    int skippedHomeMask = 0;
     switch (type) {
       case LIST_VERSIONS -> checked.getInt();
       case LIST_SILENT -> {
@@ -38,10 +39,17 @@ final class ForwardedQuery implements IntervalQuery.Collector {
         SilenceFilter.decode(checked);
       }
       case SUMMARIZE_SILENT -> SilentQuery.decode(checked);
+      case SUMMARIZE_KEYS -> skippedHomeMask = checked.getUnsignedByte();
       default -> throw new ProtocolException("A QUERY cannot forward this request: type=" + type);
     }
     return new IntervalQuery<>(
-        type, from, to, parameters, request.body().remaining(), _ -> new ForwardedQuery());
+        type,
+        from,
+        to,
+        parameters,
+        request.body().remaining(),
+        _ -> new ForwardedQuery(),
+        skippedHomeMask);
   }
 
   @Override

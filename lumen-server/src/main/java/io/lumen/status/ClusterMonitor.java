@@ -3,7 +3,6 @@ package io.lumen.status;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lumen.client.LumenException;
 import io.lumen.membership.ClusterTotals;
 import io.lumen.membership.DataPathReport;
 import io.lumen.membership.NodeInfo;
@@ -11,7 +10,6 @@ import io.lumen.membership.NodeReport;
 import io.lumen.membership.NodeState;
 import io.lumen.membership.Survey;
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -19,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -135,38 +132,6 @@ public final class ClusterMonitor {
           .startSurvey(survey -> scheduler.execute(() -> adoptSurvey(survey, startNanos)));
     }
     surveyCallbacks.add(callback);
-  }
-
-  /**
-   * Counts the keys by a survey. It fails unless every partition has a quorum, and is counted by a
-   * home that is not full.
-   */
-  public CompletableFuture<Long> countKeys() {
-    var surveyed = new CompletableFuture<ClusterHealth>();
-    surveyHealth(surveyed::complete);
-    return surveyed.thenApply(
-        health -> {
-          int unavailableCount = health.countPartitionsWithoutQuorum();
-          if (unavailableCount > 0) {
-            throw new LumenException(
-                Outcome.UNAVAILABLE,
-                "%d of %d partitions have no quorum".formatted(unavailableCount, Partitions.COUNT));
-          }
-          if (health.listReplicaSets().stream()
-              .anyMatch(set -> health.findHomeMask(set, health::acceptsNewKeys) == 0)) {
-            throw new LumenException(
-                Outcome.UNAVAILABLE,
-                "all homes of some partitions are full, so each may lack keys; count them with a scan");
-          }
-          ClusterTotals totals = health.computeTotals();
-          if (totals.partitionCount() != Partitions.COUNT) {
-            throw new LumenException(
-                Outcome.UNAVAILABLE,
-                "the answering nodes counted %d of %d partitions"
-                    .formatted(totals.partitionCount(), Partitions.COUNT));
-          }
-          return totals.recordCount();
-        });
   }
 
   /** Returns the activities in the latest survey, and starts another if that one is outdated. */

@@ -31,7 +31,8 @@ final class PartitionIndex {
 
   private int depth;
   private long recordCount;
-  private long tombstoneCount;
+  private long readingCount;
+  private long keyDigest;
   private long recordBytes;
   private long slotCount;
 
@@ -53,12 +54,21 @@ final class PartitionIndex {
     return recordCount;
   }
 
-  long getTombstoneCount() {
-    return tombstoneCount;
+  long getReadingCount() {
+    return readingCount;
   }
 
-  void addTombstones(int count) {
-    tombstoneCount += count;
+  /**
+   * Returns the sum of the hashes of the keys with a reading. Nodes compare it, so it is protocol.
+   */
+  long getKeyDigest() {
+    return keyDigest;
+  }
+
+  /** {@code count} is 1 if the key has gained a reading, -1 if it has lost it, and otherwise 0. */
+  void addReadings(long keyHash, int count) {
+    readingCount += count;
+    keyDigest += count * keyHash;
   }
 
   long getRecordBytes() {

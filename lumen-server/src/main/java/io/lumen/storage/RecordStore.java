@@ -481,6 +481,11 @@ public final class RecordStore implements AutoCloseable {
     return table.countReadings(partition);
   }
 
+  /** Returns a digest of the keys that {@link #countReadings} counts, without their versions. */
+  public long getKeyDigest(int partition) {
+    return table.getKeyDigest(partition);
+  }
+
   public long countRecords(long from, long to) {
     return intervals.countRecords(from, to);
   }

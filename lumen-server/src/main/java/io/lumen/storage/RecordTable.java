@@ -151,7 +151,12 @@ final class RecordTable {
 
   long countReadings(int partition) {
     PartitionIndex index = indexes[partition];
-    return index == null ? 0 : index.getRecordCount() - index.getTombstoneCount();
+    return index == null ? 0 : index.getReadingCount();
+  }
+
+  long getKeyDigest(int partition) {
+    PartitionIndex index = indexes[partition];
+    return index == null ? 0 : index.getKeyDigest();
   }
 
   /** See {@link PartitionSummaries#pollLastChangeCommit}. Cleaning is no change. */
@@ -367,14 +372,14 @@ final class RecordTable {
     long digestChange = computeDigest(keyHash, source, sourceOffset);
     long address = Entries.getAddress(subTable.getEntry(slot));
     int oldSize = 0;
-    index.addTombstones(Records.isTombstone(source, sourceOffset) ? 1 : 0);
+    int readingChange = Records.isTombstone(source, sourceOffset) ? 0 : 1;
     if (address == Entries.NONE) {
       address = recordChunks.allocate(size);
       index.insert(subTable, slot, keyHash, Entries.create(address, commit));
       recordCount++;
     } else {
       oldSize = Records.getSize(getBuffer(address), getOffset(address));
-      index.addTombstones(Records.isTombstone(getBuffer(address), getOffset(address)) ? -1 : 0);
+      readingChange -= Records.isTombstone(getBuffer(address), getOffset(address)) ? 0 : 1;
       digestChange ^= computeDigest(keyHash, getBuffer(address), getOffset(address));
       if (size != oldSize
           && SlabAllocator.getChunkBytes(size) != allocator.getChunkBytesAt(address)) {
@@ -390,6 +395,7 @@ final class RecordTable {
       Records.stampArrival(getBuffer(address), getOffset(address), receiveTime);
     }
     summaries.changeDigest(partition, keyHash, digestChange);
+    index.addReadings(keyHash, readingChange);
     index.addRecordBytes(subTable, size - oldSize);
     recordBytes += size - oldSize;
     largestRecordBytes = Math.max(largestRecordBytes, size);

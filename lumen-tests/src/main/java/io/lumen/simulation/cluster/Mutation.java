@@ -90,6 +90,7 @@ public enum Mutation {
   ANY_RECEIVE_TIME("protocol.Records", "compareTimes", 0),
   SILENT_FROM_ONE_LIST("routing.KeyUnion", "isUnanimous", 1),
   COUNT_FROM_ONE_HOME("outage.SilentSummary", "haveSameDigest", 1),
+  KEY_COUNT_WITHOUT_AGREEMENT("routing.KeySummary", "isAgreed", 1),
   COUNT_FROM_AN_EARLIER_PASS("outage.SharedCounts", "isOlderThanTicket", 0),
   RETURN_BY_BACKFILL("outage.SilenceEvents", "isRecent", 1),
   FEED_FROM_ONE_HOME("feed.ChangeListing$Attempt", "isQuorum", 1),

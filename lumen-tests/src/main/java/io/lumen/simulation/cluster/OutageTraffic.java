@@ -14,6 +14,7 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.KeyCountPass;
 import io.lumen.routing.Router;
 import io.lumen.routing.RouterConfig;
 import java.time.Duration;
@@ -51,6 +52,7 @@ final class OutageTraffic {
     /** By sequence. Sequence 0 stands for the absent key. */
     final List<Boolean> sentSilences = new ArrayList<>(List.of(false));
 
+    final List<Boolean> sentReadings = new ArrayList<>(List.of(false));
     int acknowledgedSequence;
     boolean isReportedSilent;
 
@@ -107,6 +109,7 @@ final class OutageTraffic {
     int kind = random.nextInt(5);
     boolean isSilent = kind < 2;
     key.sentSilences.add(isSilent);
+    key.sentReadings.add(kind != 4);
     Instant time =
         Instant.ofEpochMilli(cluster.getSimulation().getUnixMillis())
             .minus(isSilent ? SILENCE.multipliedBy(2) : SILENCE.dividedBy(2));
@@ -120,6 +123,12 @@ final class OutageTraffic {
             outcomes -> {
               if (outcomes[0].isAcknowledged()) {
                 key.acknowledgedSequence = Math.max(key.acknowledgedSequence, sequence);
+                if (!key.sentReadings.get(sequence).equals(key.sentReadings.get(sequence - 1))) {
+                  // The third home may not have this write yet.
+                  cluster
+                      .getSimulation()
+                      .schedule(0, () -> callAnyRouter(it -> checkKeyCount(it, key)));
+                }
               }
             });
   }
@@ -139,6 +148,28 @@ final class OutageTraffic {
                 checkSilence("a count", index, minSequences[index], count == 1);
               }
               counters.merge("silent counts", 1L, Long::sum);
+            });
+  }
+
+  /** Counts the keys of one key's partition, as DBSIZE does, unless a meter shares that. */
+  private CompletableFuture<?> checkKeyCount(Router router, Key key) {
+    int minSequence = key.acknowledgedSequence;
+    int partition = Partitions.compute(key.bytes);
+    var range = new PartitionRange(partition, partition);
+    return KeyCountPass.countKeys(router, range, RouterConfig.DEFAULT.timeoutNanos())
+        .thenAccept(
+            count -> {
+              if (cluster.getMeters().getAll().stream().noneMatch(meter -> meter.isIn(range))) {
+                List<Boolean> readings = key.sentReadings;
+                Invariant.OUTAGE.check(
+                    count <= 1
+                        && readings.subList(minSequence, readings.size()).contains(count == 1),
+                    "the partition of key %d has keyCount=%d, but no version from %d on explains it",
+                    keys.indexOf(key),
+                    count,
+                    minSequence);
+                counters.merge("key counts", 1L, Long::sum);
+              }
             });
   }
 

@@ -121,8 +121,7 @@ final class PortTraffic implements NodeListener {
   private Ports openPorts(SimulatedNode.Run run) {
     Node node = run.node;
     var backend =
-        new Backend.Routed(
-            node.getRouter(), node.getDirectory(), node.getClusterMonitor()::countKeys);
+        new Backend.Routed(node.getRouter(), node.getDirectory(), node.getKeyCounter()::countKeys);
     var gateway = new RecordGateway(backend, run.eventLoop, LIMITS);
     return new Ports(
         new RespService(

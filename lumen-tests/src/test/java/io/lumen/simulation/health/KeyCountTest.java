@@ -4,10 +4,15 @@ import static io.lumen.simulation.health.MonitoredCluster.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.LumenException;
+import io.lumen.protocol.Positions;
+import io.lumen.protocol.Records;
+import io.lumen.routing.KeyCounter;
 import io.lumen.simulation.cluster.SimulatedNode;
 import io.lumen.simulation.load.LoadKeys;
 import io.lumen.simulation.load.LoadStream;
-import io.lumen.status.ClusterMonitor;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,15 +25,15 @@ class KeyCountTest {
   /** Returns the count, or the message of its failure. */
   private String countKeys(SimulatedNode source) {
     return monitored.cluster.join(
-        CompletableFuture.completedFuture(source.getNode().getClusterMonitor())
-            .thenComposeAsync(ClusterMonitor::countKeys, source.getContext().scheduler::execute)
+        CompletableFuture.completedFuture(source.getNode().getKeyCounter())
+            .thenComposeAsync(KeyCounter::countKeys, source.getContext().scheduler::execute)
             .thenApply(String::valueOf)
             .exceptionally(failure -> LumenException.unwrap(failure).getMessage()));
   }
 
   /** The first home fills first, and lacks the later keys. */
   @Test
-  void countIsRefusedWhileAllHomesAreFull() {
+  void countIsExactWhileAllHomesAreFull() {
     for (SimulatedNode node : monitored.nodes) {
       node.restartWithMemoryLimit(node.equals(monitored.nodes.getFirst()) ? 1 << 20 : 2 << 20);
       monitored.assertWithin(30, "it votes", node::isVoting);
@@ -44,9 +49,25 @@ class KeyCountTest {
     filler.setWriteRate(0);
     monitored.runSeconds(20);
 
-    assertThat(countKeys(monitored.nodes.getFirst()))
-        .startsWith("UNAVAILABLE")
-        .contains("are full");
+    long expectedCount = countKeysOnAQuorum();
+    assertThat(monitored.nodes.getFirst().getNode().getStore().getRecordCount())
+        .isLessThan(expectedCount);
+    assertThat(countKeys(monitored.nodes.getFirst())).isEqualTo(String.valueOf(expectedCount));
+  }
+
+  private long countKeysOnAQuorum() {
+    Map<ByteBuffer, Integer> homeCountsByKey = new HashMap<>();
+    for (SimulatedNode node : monitored.nodes) {
+      node.getNode()
+          .getStore()
+          .visit(
+              0,
+              Positions.END,
+              (buffer, offset, _) ->
+                  homeCountsByKey.merge(
+                      ByteBuffer.wrap(Records.copyKey(buffer, offset)), 1, Integer::sum));
+    }
+    return homeCountsByKey.values().stream().filter(homeCount -> homeCount >= 2).count();
   }
 
   @ParameterizedTest
@@ -61,6 +82,6 @@ class KeyCountTest {
 
     assertThat(countKeys(source)).startsWith("UNAVAILABLE");
     monitored.runSeconds(20);
-    assertThat(countKeys(source)).startsWith("UNAVAILABLE").contains("no quorum");
+    assertThat(countKeys(source)).startsWith("UNAVAILABLE").contains("fewer than 2 home replicas");
   }
 }
