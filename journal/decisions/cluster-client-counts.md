@@ -41,5 +41,15 @@ shares would omit keys without an error, which is worse than repeating them. And
 
 **A map with one primary** makes sums exact, but sends all traffic through one node, and [strands redis-py](slot-maps.md) when that node stops.
 
-**Decision.** The server is unchanged, and the manual states the limit. `StockClientsIT.onlyAStandaloneClientScansEachKeyOnce` tests both kinds of client.
-A release that may change the ports can take the second port.
+**Decision.** Release 0.4.0 left the server unchanged, and stated a limit. But a multiplied count is a wrong answer, so one of two refusals was needed:
+
+| Refuse `DBSIZE` and `SCAN` | Breaks |
+|---|---|
+| On every connection, and name another command | Every program that counts or scans as the manual said, `redis-cli --scan` and the libraries' iterators. Each needs new code. |
+| On a second port, which only maps name | No program that followed the manual. A firewall that admits cluster clients only to the RESP port needs a rule, or all their commands fail. |
+
+The second was chosen. That port is the HTTP port, so no port is new or collides, and a container that publishes all three needs no change. `ProtocolDetector` tells the protocols apart
+by the first byte, before admission, so connection limits, revocation and the audit log treat such a client as RESP. Maps change at feature level 5, because 0.4.0 serves no RESP there.
+
+**Costs.** The firewall rule. Calls that asked one node and were exact, such as redis-py's `dbsize()`, are refused in cluster mode. An HTTP connection that sends nothing is closed after 30 s instead of 60 s.
+A client that still has a map from before level 5 multiplies until it refreshes, which Jedis and redis-py do only after a connection failure.

@@ -166,7 +166,7 @@ public final class AccessControl {
    * channelActive} only once the handshakes have succeeded.
    */
   public void secureChannel(Port port, Channel channel) {
-    ConnectionAudit.attachToChannel(channel, auditLog, port.name().toLowerCase(Locale.ROOT));
+    attachAudit(port, channel);
     if (usesTls()) {
       getTls().server().initializeChannel(channel, port::encodePlaintextRefusal);
     }
@@ -175,6 +175,11 @@ public final class AccessControl {
     } else if (usesTls()) {
       channel.pipeline().addLast(new ServerTls.CompletionGate());
     }
+  }
+
+  /** Makes the audit log show the channel's requests under the protocol of {@code port}. */
+  public void attachAudit(Port port, Channel channel) {
+    ConnectionAudit.attachToChannel(channel, auditLog, port.name().toLowerCase(Locale.ROOT));
   }
 
   /** Makes a revocation close the channel. Call it once the channel is on its final event loop. */

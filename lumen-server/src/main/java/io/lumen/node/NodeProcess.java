@@ -247,7 +247,11 @@ public final class NodeProcess implements AutoCloseable {
     var http = callOnEventLoop(() -> new HttpService(gateway, node, scheduler, access));
     listeners.listen(Port.RESP, address.getRespPort(), resp::initializeChannel);
     Channel httpListener =
-        listeners.listen(Port.HTTP, address.getHttpPort(), http::initializeChannel);
+        listeners.listen(
+            Port.HTTP,
+            address.getHttpPort(),
+            http::initializeChannel,
+            resp::initializeClusterChannel);
     var frameBudget = new ClientBufferLimiter.Budget(plan.clientFrameBytes);
     // Last, because launchers take an open peer port to mean that the node has started.
     listeners.listen(

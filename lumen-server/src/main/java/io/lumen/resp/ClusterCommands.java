@@ -6,6 +6,7 @@ import io.lumen.client.LumenException;
 import io.lumen.network.Address;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
@@ -26,9 +27,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The CLUSTER commands. Each partition is advertised as a slot whose only node is one of its homes.
  * Any node serves any key, so an outdated map costs one hop and no error.
+ *
+ * <p>A cluster client sends DBSIZE and SCAN to every node of its map, and adds the results. Only
+ * its port tells it from a standalone client, so maps name the HTTP port, where {@link Session}
+ * refuses those two. See journal/decisions/cluster-client-counts.md.
  */
 final class ClusterCommands {
-  private record Master(String name, String host, int port) {}
+  private record Master(String name, Address address) {}
 
   private record SlotRange(int first, int last, Master master) {}
 
@@ -44,8 +49,7 @@ final class ClusterCommands {
 
   void execute(
       Arguments arguments, Channel channel, byte @Nullable [] clientName, ReplyWriter writer) {
-    var localAddress = (InetSocketAddress) channel.localAddress();
-    var self = new Master(nodeName, localAddress.getHostString(), localAddress.getPort());
+    var self = new Master(nodeName, getLocalAddress(channel));
     InetAddress clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
     int rackIndex = SlotMap.computeRackIndex(clientAddress, clientName);
     switch (arguments.getKeyword(0)) {
@@ -61,6 +65,20 @@ final class ClusterCommands {
       default ->
           throw Session.refuseSubcommand(arguments, "CLUSTER SLOTS, NODES, INFO, MYID or KEYSLOT");
     }
+  }
+
+  /** Returns the host to which the client has connected, with this node's peer port. */
+  static Address getLocalAddress(Channel channel) {
+    var local = (InetSocketAddress) channel.localAddress();
+    int portOffset = RespService.isClusterChannel(channel) ? 2 : 1;
+    return new Address(local.getHostString(), local.getPort() - portOffset);
+  }
+
+  /** Release 0.4.0 serves no RESP on its HTTP port. */
+  private int getMappedPort(Master master) {
+    return directory.getFeatureLevel() >= Versions.LEVEL_5
+        ? master.address().getHttpPort()
+        : master.address().getRespPort();
   }
 
   /** Returns 40 hexadecimal digits that stay the same when the node's disk or address changes. */
@@ -95,9 +113,7 @@ final class ClusterCommands {
   /** Falls back to this node, because clients refuse to start while a slot has no node. */
   private Master toMaster(@Nullable Member home, Master self) {
     Address address = home == null ? null : directory.findAddress(home.diskId());
-    return home == null || address == null
-        ? self
-        : new Master(home.name(), address.host(), address.getRespPort());
+    return home == null || address == null ? self : new Master(home.name(), address);
   }
 
   /** redis-py replaces its seeds with the nodes of a map, so a map of one node would strand it. */
@@ -120,12 +136,15 @@ final class ClusterCommands {
     return ranges.stream().map(range -> range.master().name()).collect(Collectors.toSet());
   }
 
-  private static void writeSlots(List<SlotRange> ranges, ReplyWriter writer) {
+  private void writeSlots(List<SlotRange> ranges, ReplyWriter writer) {
     writer.writeArrayHeader(ranges.size());
     for (SlotRange range : ranges) {
       Master master = range.master();
       writer.writeArrayHeader(3).writeInteger(range.first()).writeInteger(range.last());
-      writer.writeArrayHeader(3).writeBulk(master.host()).writeInteger(master.port());
+      writer
+          .writeArrayHeader(3)
+          .writeBulk(master.address().host())
+          .writeInteger(getMappedPort(master));
       writer.writeBulk(computeNodeId(master.name()));
     }
   }
@@ -157,9 +176,9 @@ final class ClusterCommands {
         "%s %s:%d@%d %smaster - 0 0 %d connected"
             .formatted(
                 computeNodeId(master.name()),
-                master.host(),
-                master.port(),
-                master.port() - 1,
+                master.address().host(),
+                getMappedPort(master),
+                master.address().port(),
                 master.name().equals(nodeName) ? "myself," : "",
                 getEpoch()));
   }

@@ -7,6 +7,7 @@ import io.lumen.status.ClusterSummary;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.AttributeKey;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -17,6 +18,9 @@ public final class RespService {
    * because many clients send a whole pipeline before they read the first reply.
    */
   private static final int UNSENT_SHARE_DIVISOR = 4;
+
+  private static final AttributeKey<Boolean> IS_CLUSTER_CHANNEL =
+      AttributeKey.valueOf(RespService.class, "isClusterChannel");
 
   final RecordGateway gateway;
   final String nodeName;
@@ -45,6 +49,16 @@ public final class RespService {
   /** See {@link ConnectionRegistry#endConnections}. */
   public CompletableFuture<Boolean> endConnections() {
     return connections.endConnections();
+  }
+
+  /** As {@link #initializeChannel}, for the port that slot maps name: the HTTP port. */
+  public void initializeClusterChannel(Channel channel) {
+    channel.attr(IS_CLUSTER_CHANNEL).set(true);
+    initializeChannel(channel);
+  }
+
+  static boolean isClusterChannel(Channel channel) {
+    return channel.hasAttr(IS_CLUSTER_CHANNEL);
   }
 
   /** Serves RESP on an accepted channel, after any handlers that it already has. */

@@ -61,6 +61,10 @@ final class Session {
       return "NOAUTH Authentication required.";
     } else if (!role.includes(command.requiredRole) && !command.writesTombstone()) {
       return auditForbidden(command, null);
+    } else if ((command == Command.DBSIZE || command == Command.SCAN)
+        && RespService.isClusterChannel(channel)) {
+      return "ERR %s covers the whole cluster, so a cluster client would multiply its result; use a standalone client on port %d"
+          .formatted(command.wireName, ClusterCommands.getLocalAddress(channel).getRespPort());
     }
     boolean isAllowed =
         !isInTransaction

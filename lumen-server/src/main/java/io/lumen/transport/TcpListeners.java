@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a node's TCP ports. The handshake thread accepts connections and runs their handshakes;
@@ -59,6 +60,19 @@ public final class TcpListeners {
    */
   public Channel listen(Port port, int portNumber, Consumer<Channel> initializer)
       throws IOException {
+    return listen(port, portNumber, initializer, null);
+  }
+
+  /**
+   * The same for a port that also serves RESP, unless {@code respInitializer} is null. Such a
+   * client counts as one of the RESP port.
+   */
+  public Channel listen(
+      Port port,
+      int portNumber,
+      Consumer<Channel> initializer,
+      @Nullable Consumer<Channel> respInitializer)
+      throws IOException {
     var listener = new EpollServerSocketChannel();
     var anonymous =
         new AnonymousChannels(
@@ -81,7 +95,7 @@ public final class TcpListeners {
                         && backlog.shouldSkip(port, channel, handshakeScheduler.getNanos())) {
                       channel.close();
                     } else {
-                      startHandshake(port, channel, anonymous, initializer);
+                      startHandshake(port, channel, anonymous, initializer, respInitializer);
                     }
                   }
                 })
@@ -107,17 +121,26 @@ public final class TcpListeners {
   }
 
   private void startHandshake(
-      Port port, Channel channel, AnonymousChannels anonymous, Consumer<Channel> initializer) {
+      Port port,
+      Channel channel,
+      AnonymousChannels anonymous,
+      Consumer<Channel> initializer,
+      @Nullable Consumer<Channel> respInitializer) {
     Runnable removal = () -> handshakeScheduler.execute(() -> anonymous.removeChannel(channel));
     channel.closeFuture().addListener(_ -> removal.run());
     anonymous.addChannel(channel);
     access.secureChannel(port, channel);
+    var detector = new ProtocolDetector();
+    if (respInitializer != null) {
+      channel.pipeline().addLast(detector);
+    }
     admission.countHandshakes(port, 1);
     Runnable onMoved =
         () -> {
           admission.countHandshakes(port, -1);
-          if (!admission.tryAdmit(port, channel)) {
-            channel.pipeline().addLast(new Refuser(port));
+          Port protocol = detector.isResp() ? Port.RESP : port;
+          if (!admission.tryAdmit(protocol, channel)) {
+            channel.pipeline().addLast(new Refuser(protocol));
             return;
           }
           if (access.isOpen()) {
@@ -128,8 +151,13 @@ public final class TcpListeners {
               port == Port.PEER
                   ? DeadConnectionDetector.LINK_RETRANSMIT_LIMIT
                   : DeadConnectionDetector.STOCK_CLIENT_RETRANSMIT_LIMIT);
-          initializer.accept(channel);
-          access.closeOnRevocation(port, channel);
+          if (respInitializer != null && detector.isResp()) {
+            access.attachAudit(protocol, channel);
+            respInitializer.accept(channel);
+          } else {
+            initializer.accept(channel);
+          }
+          access.closeOnRevocation(protocol, channel);
         };
     channel
         .pipeline()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.allocation.RingChanges;
 import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Versions;
 import io.lumen.resp.RespFixture.Client;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 class ClusterCommandsTest {
   private static final Pattern SLOT_RANGE =
-      Pattern.compile(":(\\d+)\r\n:(\\d+)\r\n\\*3\r\n\\$9\r\n127.0.0.1\r\n:70(\\d)1\r\n");
+      Pattern.compile(":(\\d+)\r\n:(\\d+)\r\n\\*3\r\n\\$9\r\n127.0.0.1\r\n:70(\\d)2\r\n");
 
   private final RespFixture fixture = new RespFixture();
   private final Client client = fixture.connect();
@@ -63,6 +64,13 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void namesTheRespPortWhileAMemberMayRunRelease040() {
+    fixture.ring = RingChanges.create(createRing(3).getMembers(), 1, Versions.GENERATION_LEVEL);
+
+    assertThat(client.call("CLUSTER", "SLOTS")).contains(":7011\r", ":7021\r", ":7031\r");
+  }
+
+  @Test
   void dividesASmallClusterEvenlyAlsoAfterAFailover() {
     fixture.ring = createRing(3);
     assertBalanced(List.of(fetchMasters(client)), 3);
@@ -71,8 +79,8 @@ class ClusterCommandsTest {
 
     assertBalanced(List.of(fetchMasters(client)), 2);
     assertThat(client.call("CLUSTER", "NODES"))
-        .containsOnlyOnce(":7011@7010 myself,master")
-        .doesNotContain(":7021@");
+        .containsOnlyOnce(":7012@7010 myself,master")
+        .doesNotContain(":7022@");
   }
 
   @Test
@@ -126,8 +134,8 @@ class ClusterCommandsTest {
     fixture.downDiskIds.add(9L);
 
     assertThat(client.call("CLUSTER", "NODES"))
-        .contains(IntStream.rangeClosed(1, 8).mapToObj(":70%d1@"::formatted).toList())
-        .doesNotContain(":7091@");
+        .contains(IntStream.rangeClosed(1, 8).mapToObj(":70%d2@"::formatted).toList())
+        .doesNotContain(":7092@");
   }
 
   @Test

@@ -103,8 +103,8 @@ class StockClientBugsIT {
   }
 
   private void waitUntilFailedNodeIsMapped(boolean isMapped) {
-    String seedAddress = "127.0.0.1\n" + seedPort;
-    String failedAddress = "127.0.0.1\n" + cluster.getNode(FAILED_NODE).respPort();
+    String seedAddress = "127.0.0.1\n" + cluster.getNode("node-0").httpPort();
+    String failedAddress = "127.0.0.1\n" + cluster.getNode(FAILED_NODE).httpPort();
     await()
         .atMost(RECOVERY_TIMEOUT)
         .until(

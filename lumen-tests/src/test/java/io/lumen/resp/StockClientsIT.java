@@ -4,6 +4,7 @@ import static io.lumen.resp.ClientScripts.runProgram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.lumen.cluster.ClusterOptions;
@@ -91,7 +92,17 @@ class StockClientsIT {
     }
   }
 
-  /** A limit that journal/decisions/cluster-client-counts.md explains. */
+  @Test
+  void lettuceClusterClientGetsNoMultipliedCount() {
+    try (var client =
+        io.lettuce.core.cluster.RedisClusterClient.create("redis://127.0.0.1:" + port)) {
+      var commands = client.connect().sync();
+
+      assertThatThrownBy(commands::dbsize).hasStackTraceContaining("use a standalone client");
+      assertThatThrownBy(commands::scan).hasStackTraceContaining("use a standalone client");
+    }
+  }
+
   @Test
   void onlyAStandaloneClientScansEachKeyOnce() {
     var address = new HostAndPort("127.0.0.1", port);
@@ -101,8 +112,9 @@ class StockClientsIT {
           new CommandArguments(() -> "METER.PUT".getBytes(UTF_8)).key("scanned").add(1).add("v"));
 
       assertThat(standalone.scanIteration(2000, "scanned").collect(new ArrayList<>())).hasSize(1);
-      assertThat(clustered.scanIteration(2000, "scanned").collect(new ArrayList<>()))
-          .hasSameSizeAs(cluster.getNodes());
+      assertThatThrownBy(() -> clustered.scanIteration(2000, "scanned").collect(new ArrayList<>()))
+          .hasMessageContaining("use a standalone client");
+      assertThatThrownBy(clustered::dbSize).hasStackTraceContaining("use a standalone client");
     }
   }
 
@@ -131,7 +143,7 @@ class StockClientsIT {
       assertThat(runRedisCli(added.respPort(), "", "DBSIZE"))
           .isEqualTo(clients.size() * KEY_COUNT + "\n");
       String nodes = runRedisCli(added.respPort(), "", "CLUSTER", "NODES");
-      assertThat(nodes).contains(":" + added.respPort() + "@");
+      assertThat(nodes).contains(":" + added.httpPort() + "@");
     } finally {
       clients.forEach(StockClient::close);
     }
