@@ -97,7 +97,10 @@ final class OutageTraffic {
                                 .schedule(
                                     0,
                                     () -> {
-                                      throw new AssertionError(failure.getMessage(), failure);
+                                      throw LumenException.unwrap(failure)
+                                              instanceof Invariant.Violation violation
+                                          ? violation
+                                          : new AssertionError(failure.getMessage(), failure);
                                     });
                           }
                         }));
