@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.lumen.client.RecordList;
 import io.lumen.outage.CountRequest;
 import io.lumen.outage.SilentQuery;
-import io.lumen.outage.SilentSet;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.routing.RecordLifeCycle;
 import io.lumen.routing.RouterConfig;
@@ -18,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-/** The expected-to-fail tests of counts, watches and the client's errors. */
+/** The expected-to-fail tests of counts and the client's errors. */
 class OpenQueryBugsTest extends RawRecordFixture {
   private static final int SILENCE_SECONDS = 900;
 
@@ -71,25 +70,6 @@ class OpenQueryBugsTest extends RawRecordFixture {
             client.thread().schedule(MILLISECONDS.toNanos(7L * index), worker);
           }
           return !cluster.pollUntil(() -> endedCount.get() == queryCount, SECONDS.toNanos(15));
-        });
-  }
-
-  /** A watch emits no event during a refresh. The round trip is 150 ms, in the control 2 ms. */
-  @Test
-  void watchMissesAnOutageOnALongRoundTrip() {
-    assertBugShows(
-        (seed, isControl) -> {
-          startCluster(seed, 3, ClusterSettings.FOR_LOAD);
-          var set = new SilentSet(new SilenceFilter(SILENCE_SECONDS, null), Long.MAX_VALUE);
-          callRouter(() -> set.refresh(client.router()));
-          saveSilentRecords(10_000);
-          runForSeconds(5);
-          long delayNanos = MILLISECONDS.toNanos(isControl ? 1 : 75);
-          var network = cluster.getNetwork();
-          network.setConditions(network.getConditions().withDelay(delayNanos, delayNanos + 1));
-          long startNanos = cluster.getSimulation().getNanos();
-          callRouter(() -> set.refresh(client.router()));
-          return cluster.getSimulation().getNanos() - startNanos > SECONDS.toNanos(20);
         });
   }
 

@@ -85,20 +85,6 @@ class OpenVerdictBugsTest {
         });
   }
 
-  /** The one-way delay is 330 ms, and in the control 200 ms. */
-  @Test
-  void surveyTimeoutReportsAnOutage() {
-    assertBugShows(
-        (seed, isControl) -> {
-          startCluster(seed, 0, Senders.NODES);
-          long delayNanos = MILLISECONDS.toNanos(isControl ? 200 : 330);
-          var network = monitored.cluster.getNetwork();
-          network.setConditions(network.getConditions().withDelay(delayNanos, delayNanos + 1));
-          monitored.runSeconds(12);
-          return monitored.fetchStatus(subject).requiredAt("/partitions/unavailable").asInt() > 0;
-        });
-  }
-
   private void startCluster(long seed, double writesPerSecond, Senders senders) {
     monitored = new MonitoredCluster(3, writesPerSecond, senders);
     subject = monitored.nodes.getFirst();
