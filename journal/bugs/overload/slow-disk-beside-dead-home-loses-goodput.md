@@ -6,4 +6,4 @@ Status: open.
 
 **Cause, by reading.** Repair took up to a quarter of the disk.
 
-**Test.** None in CI. `lumen-experiments/faults/overload/slow-home.sh` is a similar case, and needs idle CPUs.
+**Test.** None: it was measured on processes with throttled disks, and no model of it was written.
