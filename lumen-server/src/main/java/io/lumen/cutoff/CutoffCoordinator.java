@@ -47,7 +47,9 @@ public final class CutoffCoordinator {
       return null;
     }
     ReportPoller reports = getPoller(ring);
-    long now = context.scheduler.getUnixMillis() / 1000;
+    reports.pollPassively();
+    // It only selects the steps to check with fresh reports, so a slow clock must not skip one.
+    long now = Math.max(context.scheduler.getUnixMillis() / 1000, reports.getMedianClock());
     // The first three steps may each list a cut-off, but an epoch identifies only one.
     CutoffList next = requests.planList(reports);
     CutoffSchedule schedule = list.schedule();
@@ -97,9 +99,7 @@ public final class CutoffCoordinator {
       if (cutoff.isRetryable(now)
           || (cutoff.storedState() == Cutoff.State.OPEN
               && ring.hasRecoveredSince(cutoff.createdEpoch()))) {
-        reports.pollPassively();
-        long leadSeconds = cutoff.time() - Math.max(now, reports.getMedianClock());
-        if (leadSeconds > CutoffRequests.MIN_LISTING_LEAD_SECONDS
+        if (cutoff.time() - now > CutoffRequests.MIN_LISTING_LEAD_SECONDS
             && reports.hasQuorums(report -> report.highestTime() <= cutoff.time())) {
           int epoch = ring.getEpoch() + 1;
           return list.putCutoff(
@@ -119,7 +119,6 @@ public final class CutoffCoordinator {
         isClosingDue(cutoff, list, now)
             && reports.pollActively()
             && isClosingDue(cutoff, list, reports.getMedianClock());
-    reports.pollPassively();
     var planner = new ClosingPlanner(reports, cutoff);
     Cutoff checked =
         planner.planFailure(now + CutoffRequests.MIN_LISTING_LEAD_SECONDS >= cutoff.time());

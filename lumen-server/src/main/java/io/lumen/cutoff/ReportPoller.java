@@ -80,6 +80,7 @@ final class ReportPoller {
       for (Poll poll : polls.values()) {
         poll.report = null;
         poll.isUnreachable = false;
+        poll.requestNanos = nowNanos - ACTIVE_INTERVAL_NANOS;
       }
     }
     isActive = true;

@@ -27,7 +27,7 @@ final class SchedulePlanner {
     list = reports.getRing().getCutoffs();
   }
 
-  /** Returns the next epoch's list, which may be unchanged. {@code now} is this node's clock. */
+  /** Returns the next epoch's list, which may be unchanged. {@code now} may be ahead. */
   CutoffList planList(long now) {
     long time = schedule.findTimeAfter(list.scheduledTime());
     boolean isDue =
@@ -35,11 +35,9 @@ final class SchedulePlanner {
             && reports.pollActively()
             && time - reports.getMedianClock() <= LEAD_SECONDS;
     CutoffList next = isDue ? listCutoff(time, reports.getMedianClock()) : list;
-    // Those without a result are counted apart, and only once their times have certainly passed.
-    long passedTime = next.scheduledTime() - LEAD_SECONDS;
+    // Those without a result are counted apart, so that they displace no result.
     return dropOldest(
-        dropOldest(next, Cutoff::hasResult),
-        it -> !it.isUnclosed() && !it.hasResult() && it.time() <= passedTime);
+        dropOldest(next, Cutoff::hasResult), it -> !it.isUnclosed() && !it.hasResult());
   }
 
   /** A time that has passed is still exact on the homes that have stored no later reading. */
@@ -61,8 +59,13 @@ final class SchedulePlanner {
                 List.of()));
   }
 
+  /** One whose time is ahead does not count: it is tried again, or wrong clocks have closed it. */
   private CutoffList dropOldest(CutoffList current, Predicate<Cutoff> filter) {
-    List<Cutoff> daily = current.cutoffs().stream().filter(Cutoff::isDaily).filter(filter).toList();
+    long now = reports.getMedianClock();
+    List<Cutoff> daily =
+        current.cutoffs().stream()
+            .filter(it -> it.isDaily() && it.time() <= now && filter.test(it))
+            .toList();
     return current.removeCutoffs(
         daily.subList(0, Math.max(0, daily.size() - schedule.keepCount()))::contains);
   }

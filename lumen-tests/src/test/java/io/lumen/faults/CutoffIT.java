@@ -17,6 +17,9 @@ import io.lumen.client.RecordList;
 import io.lumen.http.Browser;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Partitions;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -108,6 +111,39 @@ class CutoffIT extends ClusterTestBase {
     startAndWait();
     followGuide(time);
     runCommand("get", "--cutoff", time, "meter-0").assertFailure("there is no cut-off");
+  }
+
+  @Test
+  void exportsThePartitionsThatARecoveryHasLeft() throws Exception {
+    startCluster(6);
+    Instant time = createCutoff();
+    var records = new RecordList();
+    IntStream.range(0, 500)
+        .forEach(it -> records.add(toBytes("meter-" + it), 0, 1, time, toBytes("billed")));
+    waitUntil(() -> ACKNOWLEDGED.containsAll(client.putAll(records)));
+    Ring ring = getRing();
+    List<Member> lostHomes = ring.getReplicaSet(0).homes().subList(0, 2);
+    List<String> expectedKeys =
+        IntStream.range(0, 500)
+            .mapToObj(it -> "meter-" + it)
+            .filter(
+                it ->
+                    !ring.getReplicaSet(Partitions.compute(toBytes(it)))
+                        .homes()
+                        .containsAll(lostHomes))
+            .toList();
+    waitUntil(() -> Instant.now().isAfter(time));
+    lostHomes.forEach(home -> cluster.eraseNode(home.name()));
+    cluster.startNodes();
+    waitForLog(cluster.getNode("node-0"), "recover --accept-data-loss");
+    runCommand("recover", "--accept-data-loss").assertSuccess();
+    runCommand("cutoff", "close", time).assertFailure("partitions can be read");
+
+    Path file = directory.resolve("partial.csv");
+    runCommand("export", "--cutoff", time, file).assertFailure("lacks some partitions");
+
+    assertThat(Files.readAllLines(file).stream().skip(1).map(line -> line.split(",", 2)[0]))
+        .containsExactlyInAnyOrderElementsOf(expectedKeys);
   }
 
   @Test

@@ -11,11 +11,12 @@ import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest.Kind;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Cut-offs after a home's clock was a year ahead, and has been corrected. */
+/** Cut-offs during and after large errors of the nodes' clocks. */
 class CutoffClockTest {
   private static final long CLOCK_OFFSET_MILLIS = DAYS.toMillis(365);
 
@@ -54,6 +55,47 @@ class CutoffClockTest {
     script.runFor(15_000);
 
     assertThat(script.request(Kind.CREATE)).isEmpty();
+  }
+
+  /** Such clocks close the coming days early. The steps are the remedy of LumenCutoffMissing. */
+  @Test
+  void takesCutoffsAgainAfterAllClocksWereAhead() {
+    script.time += 1800;
+    assertThat(script.requestSchedule(0, 1)).isEmpty();
+    Map<String, String> expected = script.writeKeys(100, 1, "before");
+    script.cluster.getNodes().forEach(it -> it.setClockOffsetMillis(DAYS.toMillis(4)));
+    script.runFor(30_000);
+    script.cluster.getNodes().forEach(it -> it.setClockOffsetMillis(0));
+    script.runFor(15_000);
+    assertThat(script.a.getRing().getCutoffs().isNextDailyCutoffOpen(script.getNow())).isFalse();
+
+    assertThat(script.request(Kind.SCHEDULE)).isEmpty();
+    assertThat(script.requestSchedule(0, 1)).isEmpty();
+    script.runUntil(() -> script.hasState(Cutoff.State.OPEN));
+    script.advanceWallClock(1);
+    script.runUntil(() -> script.hasState(Cutoff.State.CLOSED));
+    script.runFor(5000);
+
+    assertThat(script.scan("*")).isEqualTo(expected);
+  }
+
+  @Test
+  void takesTheDailyCutoffAlthoughAllProposersHaveSlowClocks() {
+    IntStream.range(0, 4).forEach(index -> script.cluster.addNode("rack-" + index % 3).start());
+    script.cluster.waitUntilStable();
+    script.time = script.getNow() + 1800;
+    assertThat(script.requestSchedule(0, 1)).isEmpty();
+    Map<String, String> expected = script.writeKeys(100, 1, "before");
+    List.of(script.a, script.b, script.c)
+        .forEach(it -> it.setClockOffsetMillis(-CLOCK_OFFSET_MILLIS));
+
+    script.time += DAYS.toSeconds(2);
+    script.advanceWallClock(-600);
+    script.runUntil(() -> script.hasState(Cutoff.State.OPEN));
+    script.advanceWallClock(1);
+    script.runUntil(() -> script.hasState(Cutoff.State.CLOSED));
+
+    assertThat(script.scan("*")).isEqualTo(expected);
   }
 
   /** Expected to fail: passes while this known issue exists. */

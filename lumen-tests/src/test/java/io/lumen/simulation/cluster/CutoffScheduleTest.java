@@ -222,13 +222,9 @@ class CutoffScheduleTest {
     assertThat(refusal).contains("clock");
   }
 
-  /** The first two proposers are alive, but get no reports. */
-  @Test
-  void thirdProposerClosesACutoff() {
-    script.createCutoff();
-    Map<String, String> expected = script.writeKeys(100, 1, "before");
-    for (SimulatedNode proposer : List.of(script.a, script.b)) {
-      for (SimulatedNode home : cluster.getNodes()) {
+  private void refuseReports(List<SimulatedNode> proposers, List<SimulatedNode> homes) {
+    for (SimulatedNode proposer : proposers) {
+      for (SimulatedNode home : homes) {
         cluster
             .getNetwork()
             .addRule(
@@ -239,22 +235,37 @@ class CutoffScheduleTest {
                     CutoffScript::clearEpoch));
       }
     }
+  }
+
+  /** The first two proposers are alive, but get no reports. */
+  @Test
+  void thirdProposerClosesACutoff() {
+    script.createCutoff();
+    Map<String, String> expected = script.writeKeys(100, 1, "before");
+    refuseReports(List.of(script.a, script.b), cluster.getNodes());
 
     closeAndExpect(expected);
   }
 
-  /** Another node is ready to join at the end of each ring change. */
+  /** Another node is ready to join at the end of each ring change, and C sends no report. */
   @Test
   void closesBetweenConsecutiveRingChanges() {
     script.createCutoff();
     Map<String, String> expected = script.writeKeys(100, 1, "before");
     script.runPastTime();
+    refuseReports(cluster.getNodes(), List.of(script.c));
+    List<FrameRule> rules = List.of();
     for (int joinCount = 0; !script.hasState(Cutoff.State.CLOSED); joinCount++) {
-      assertThat(joinCount).isLessThan(8);
-      SimulatedNode joiner = cluster.addNode("rack-" + joinCount % 3);
+      assertThat(joinCount).isLessThan(6);
+      SimulatedNode joiner = cluster.addNode(script.a.getRack());
+      List<FrameRule> joinerRules = script.blockFetches(List.of(joiner), script.b);
+      joinerRules.addAll(script.holds.drop(joiner, FrameType.FETCH_RECORDS));
       joiner.start();
+      script.runFor(5000);
+      script.holds.release(rules);
       script.runUntil(() -> cluster.getRings().getLatest().findMember(joiner.getDiskId()) != null);
       script.advanceWallClock(3600);
+      rules = joinerRules;
     }
 
     assertThat(script.scan("*")).isEqualTo(expected);
