@@ -12,4 +12,5 @@ Found by an independent tester (a model). Two homes were moved and started witho
 
 **Cost.** A copy that cannot join keeps that memory.
 
-**Not changed.** `recover` does not merge the closed cut-offs of directories with new disk IDs. That loses one only if none of a partition's three homes keeps its ID.
+**Still open.** `recover` does not merge the closed cut-offs of directories with new disk IDs. That loses one if none of a partition's three homes keeps its ID (`CutoffMoveTest.recoveryLosesTheClosedCutoffOfAnIntactCopy`).
+A final result cannot be rolled back, so the successor of a member's disk could keep it, unless its log is damaged.

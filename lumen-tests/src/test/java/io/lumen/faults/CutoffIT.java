@@ -135,7 +135,9 @@ class CutoffIT extends ClusterTestBase {
     waitUntil(() -> Instant.now().isAfter(time));
     lostHomes.forEach(home -> cluster.eraseNode(home.name()));
     cluster.startNodes();
-    waitForLog(cluster.getNode("node-0"), "recover --accept-data-loss");
+    Member proposer =
+        ring.getMembers().stream().filter(it -> !lostHomes.contains(it)).findFirst().orElseThrow();
+    waitForLog(cluster.getNode(proposer.name()), "recover --accept-data-loss");
     runCommand("recover", "--accept-data-loss").assertSuccess();
     runCommand("cutoff", "close", time).assertFailure("partitions can be read");
 
