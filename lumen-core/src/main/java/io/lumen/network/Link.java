@@ -519,11 +519,13 @@ public final class Link {
 
   void onSessionFailed(LinkSession failed, String reason) {
     if (failed == session) {
-      // A dead connection is silent for longer before it is detected.
+      // A dead connection is silent for longer before it is detected. After two late handshakes,
+      // each node yields to the other's connection, which closes both without any fault.
       boolean wasResponsive =
           isEstablished()
-              && getSilenceNanos(scheduler.getNanos())
-                  < DeadConnectionDetector.FIRST_CHECK_DELAY_NANOS;
+              ? getSilenceNanos(scheduler.getNanos())
+                  < DeadConnectionDetector.FIRST_CHECK_DELAY_NANOS
+              : failed.isShared() && wasResponsiveAtClose;
       close(reason);
       wasResponsiveAtClose = wasResponsive;
     } else if (failed == secondarySession) {

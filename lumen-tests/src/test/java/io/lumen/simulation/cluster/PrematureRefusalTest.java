@@ -111,9 +111,10 @@ class PrematureRefusalTest extends RingChangeFixture {
   }
 
   /** The end of a secret's rotation closes all connections, so their handshakes are slow. */
-  @Test
-  void requestWaitsForSlowHandshakesAfterWorkingConnectionsWereClosed() {
-    startCluster(3);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void requestWaitsForSlowHandshakesAfterWorkingConnectionsWereClosed(long seed) {
+    startCluster(seed, 3, ClusterSettings.DEFAULT);
     client = getNode(0).getGateway();
     addMeters(1);
     var holds = new FrameHolds(cluster);
