@@ -319,6 +319,9 @@ public final class CatchUp {
     boolean isPulling = true;
     boolean hasReplacedSource;
 
+    /** What the first pull had completed when the second began. Digests let the second skip it. */
+    double skippedFraction;
+
     /** Whether an earlier task has adopted the values of one source. */
     boolean hasAdoptedValues;
 
@@ -350,7 +353,10 @@ public final class CatchUp {
     double countPending() {
       int adoptionCount = hasAdoptedValues ? 1 : 0;
       List<Double> completedFractions = new ArrayList<>(Collections.nCopies(adoptionCount, 1.0));
-      pulls.forEach(pull -> completedFractions.add(pull.getCompletedFraction()));
+      for (Pull pull : pulls) {
+        double skipped = pull.equals(pulls.getFirst()) ? 0 : skippedFraction;
+        completedFractions.add(Math.max(0, pull.getCompletedFraction() - skipped) / (1 - skipped));
+      }
       int passCount =
           adoptionCount + requiredCount + (nextCopy == null ? 0 : nextCopy.requiredCount);
       return countPartitions(replicaSet)
@@ -375,6 +381,9 @@ public final class CatchUp {
       }
       replaceSlowSource();
       if (pulls.size() < sources.size() && areAllCompleteOrStalled(NEXT_SOURCE_NANOS)) {
+        if (usesDigests() && !pulls.isEmpty() && pulls.getFirst().getCompletedFraction() < 1) {
+          skippedFraction = pulls.getFirst().getCompletedFraction();
+        }
         long sourceDiskId = sources.get(pulls.size()).diskId();
         pulls.add(new Pull(context, replicaSet, links.getLink(sourceDiskId), this));
       }
