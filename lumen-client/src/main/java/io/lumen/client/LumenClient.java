@@ -242,6 +242,8 @@ public final class LumenClient implements AutoCloseable {
   /**
    * Reads the key, and deletes up to that version. A key that has no sequence is {@code SAVED}, and
    * stays unchanged.
+   *
+   * @throws AdminClient.RefusedException if a recovery may have lost a higher version of the key
    */
   public Outcome delete(byte[] key) {
     return ClientEventLoop.await(() -> deleteAsync(key));

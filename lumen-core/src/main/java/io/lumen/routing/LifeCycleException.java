@@ -3,8 +3,8 @@ package io.lumen.routing;
 import io.lumen.protocol.Versions;
 
 /**
- * A request needs a feature level that the cluster lacks, or a cut-off that is not closed. Nothing
- * was written.
+ * A request needs a feature level that the cluster lacks, a cut-off that is not closed, or a
+ * version that a recovery may have lost. Nothing was written.
  */
 public final class LifeCycleException extends RuntimeException {
   private static final long serialVersionUID = 1;

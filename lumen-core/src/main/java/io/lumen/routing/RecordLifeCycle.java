@@ -14,8 +14,10 @@ import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.Versions;
 import io.lumen.protocol.WriterTimes;
+import io.lumen.ring.ForcedEpoch;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -144,7 +146,8 @@ public final class RecordLifeCycle {
   /**
    * Deletes up to the highest version that a reachable home holds, which includes a write that
    * timed out there. A key that has no sequence is SAVED, with no write. The future fails with
-   * {@link LumenException} if the read does; nothing was written then.
+   * {@link LumenException} if the read does, and with {@link LifeCycleException} if a recovery may
+   * have lost a higher version; nothing was written then.
    */
   public CompletableFuture<Deletion> deleteCurrent(byte[] key) {
     long deadlineNanos = scheduler.getNanos() + timeoutNanos;
@@ -157,7 +160,27 @@ public final class RecordLifeCycle {
         .thenCompose(
             current ->
                 homeVersions.thenCompose(
-                    versions -> deleteHighest(key, current, versions, deadlineNanos)));
+                    versions -> {
+                      checkNotRecovered(key);
+                      return deleteHighest(key, current, versions, deadlineNanos);
+                    }));
+  }
+
+  /**
+   * A lost directory may return at any time with a saved version that no home knows. The final
+   * epoch of a recovery changes each partition that has lost a home. Call it after a read of {@code
+   * key}, whose fence has made the ring current.
+   */
+  private void checkNotRecovered(byte[] key) {
+    Ring ring = Objects.requireNonNull(environment.directory().getRing());
+    ReplicaSet set = ring.getReplicaSet(Partitions.compute(key));
+    for (ForcedEpoch end : ring.getMetadata().forcedEpochs()) {
+      if (end.isRecoveryEnd() && set.hasChangedSince(end.parentEpoch())) {
+        throw new LifeCycleException(
+            "the recovery of epoch %d may have lost a higher version of this key, which would return with its data directory; state the version to delete, or reset the key"
+                .formatted(end.parentEpoch()));
+      }
+    }
   }
 
   /** A home's reset marker is ignored: it removes only readings, and may never reach a quorum. */

@@ -2,11 +2,13 @@ package io.lumen.simulation.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.history.LifeCycleLoad;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.Router;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,7 +33,16 @@ record RouterTarget(Router router, Consumer<RecordList> writeListener)
 
   @Override
   public CompletableFuture<Outcome> deleteCurrent(byte[] key) {
-    return router.getLifeCycle().deleteCurrent(key).thenApply(deletion -> deletion.outcome());
+    return router
+        .getLifeCycle()
+        .deleteCurrent(key)
+        .thenApply(deletion -> deletion.outcome())
+        // The checkers then require that the refused delete has no effect.
+        .exceptionallyCompose(
+            failure ->
+                LumenException.unwrap(failure) instanceof LifeCycleException
+                    ? CompletableFuture.completedFuture(Outcome.UNAVAILABLE)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   @Override

@@ -152,23 +152,48 @@ class MissedRecoveryTest extends RecoveryFixture {
     assertKeysAreMerged();
   }
 
-  /** Expected to fail: a limit that no design removes. In the control, the key is reset instead. */
-  @ParameterizedTest(name = "isControl={0}")
-  @ValueSource(booleans = {false, true})
-  void lostReadingReturnsAfterADeleteWithoutAVersion(boolean isControl) {
+  @Test
+  void deleteWithoutAVersionIsRefusedAfterARecoveryAndAResetErasesTheLostReading() {
     loseKeys(Kind.EVICTED, 6, false);
     byte[] key = keys.getLast();
-    if (isControl) {
-      saveRecords(new RecordList().addReset(key, SWAP_GENERATION));
-    } else {
-      assertThat(callRouter(() -> client.router().getLifeCycle().deleteCurrent(key)).outcome())
-          .isEqualTo(Outcome.SAVED);
-    }
 
+    assertThat(deleteCurrent(key)).contains("state the version to delete, or reset the key");
+
+    saveRecords(new RecordList().addReset(key, SWAP_GENERATION));
     returningNode.start();
     runForSeconds(60);
+    assertThat(readRecords(List.of(key)).getSequence(0)).isEqualTo(-1);
+  }
 
-    assertThat(readRecords(List.of(key)).getSequence(0)).isEqualTo(isControl ? -1 : OLD_SEQUENCE);
+  /** The client has been idle since before the recovery. */
+  @ParameterizedTest(name = "isForwarding={0}")
+  @ValueSource(booleans = {false, true})
+  void onlyKeysWithChangedHomesNeedAVersionAfterARecovery(boolean isForwarding) {
+    startCluster(9);
+    Gateway idleClient = isForwarding ? cluster.addForwardingClient() : cluster.addDirectClient();
+    client = idleClient;
+    runForSeconds(1);
+    byte[] key = KEYS.getFirst();
+    byte[] otherKey = findKeyWithOtherHomes(listHomes(key));
+    saveRecords(createRecords(List.of(key, otherKey), 1, "saved"));
+    listHomes(key).subList(0, 2).forEach(this::eraseAndRestart);
+    runRecovery();
+    client = idleClient;
+
+    assertThat(deleteCurrent(key)).contains("may have lost a higher version");
+    assertThat(deleteCurrent(otherKey)).isEqualTo(Outcome.SAVED.name());
+  }
+
+  /** Returns the outcome's name, or the message of the failure. */
+  private String deleteCurrent(byte[] key) {
+    return callRouter(
+        () ->
+            client
+                .router()
+                .getLifeCycle()
+                .deleteCurrent(key)
+                .thenApply(deletion -> deletion.outcome().name())
+                .exceptionally(Throwable::getMessage));
   }
 
   /** The second recovery merges the directory, or the directory writes back after it. */
