@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A viewer keeps the snapshot of each partition that it last reported. The set counted only its current snapshots.
 
-**Fix.** After each refresh, a watch adds up the distinct outdated snapshots of its viewers, starting with the one that most recently ended a round. Beyond one whole set of the largest size, which viewers that keep up need,
+**Fix.** After each refresh, a watch adds up the distinct outdated snapshots of its viewers, starting with the most current one. Beyond one whole set of the largest size, which viewers that keep up need,
 the remaining viewers lose their position at once, and get an `error` event. A stream also no longer keeps the buffer of its largest chunk.
 
 **Rejected.** Reference counts on snapshots: every path that drops a position would have to release them. The scan costs each viewer one more pass over its 16,384 references.

@@ -9,9 +9,9 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.routing.Router;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -66,8 +66,10 @@ public final class SharedWatches {
     final CompletableFuture<Void> firstRefresh = new CompletableFuture<>();
     CompletableFuture<Void> nextRefresh = firstRefresh;
 
-    /** The viewers that have a position, from the most recent end of a round to the oldest. */
-    final Deque<Viewer> viewers = new ArrayDeque<>();
+    /** The viewers that have a position. */
+    final List<Viewer> viewers = new ArrayList<>();
+
+    long refreshCount;
 
     Watch(ByteBuffer key, SilentSet set) {
       this.key = key;
@@ -92,6 +94,7 @@ public final class SharedWatches {
                   refresh.completeExceptionally(failure);
                   return;
                 }
+                refreshCount++;
                 endSlowViewers();
                 nextRefresh = new CompletableFuture<>();
                 scheduler.schedule(Math.max(0, nextNanos - scheduler.getNanos()), this::refreshSet);
@@ -103,6 +106,7 @@ public final class SharedWatches {
       long freeBytes =
           maxSetBytes + (long) Partitions.COUNT * SilenceEvents.SNAPSHOT_OVERHEAD_BYTES;
       Set<RecordList> countedSnapshots = Collections.newSetFromMap(new IdentityHashMap<>());
+      viewers.sort(Comparator.comparingLong(viewer -> -viewer.oldestRefreshNumber));
       for (Viewer viewer : List.copyOf(viewers)) {
         if (freeBytes >= 0) {
           freeBytes -= Objects.requireNonNull(viewer.events).countRetainedBytes(countedSnapshots);
@@ -123,22 +127,35 @@ public final class SharedWatches {
 
     private CompletableFuture<Void> awaitedRefresh;
 
+    /** The latest refresh when its last complete round began. It retains no older snapshot. */
+    private long oldestRefreshNumber;
+
+    /** The same for its current round, or -1 between rounds. */
+    private long roundRefreshNumber = -1;
+
     private Viewer(Watch watch) {
       this.watch = watch;
       events = new SilenceEvents(watch.set, List.of());
       awaitedRefresh = watch.firstRefresh;
-      watch.viewers.addLast(this);
+      oldestRefreshNumber = watch.refreshCount;
+      watch.viewers.add(this);
       viewerCount++;
     }
 
     /** As {@link SilenceEvents#runStep}. A round first waits for a refresh. */
     public CompletableFuture<Boolean> runStep(SilenceEvents.Listener listener) {
       return awaitedRefresh
-          .thenCompose(unused -> getPosition().runStep(router, listener))
+          .thenCompose(
+              unused -> {
+                roundRefreshNumber =
+                    roundRefreshNumber < 0 ? watch.refreshCount : roundRefreshNumber;
+                return getPosition().runStep(router, listener);
+              })
           .thenApply(
               isRoundEnded -> {
-                if (isRoundEnded && watch.viewers.remove(this)) {
-                  watch.viewers.addFirst(this);
+                if (isRoundEnded) {
+                  oldestRefreshNumber = roundRefreshNumber;
+                  roundRefreshNumber = -1;
                   awaitedRefresh = watch.nextRefresh;
                 }
                 return isRoundEnded;

@@ -2,6 +2,7 @@ package io.lumen.simulation.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.client.RecordList;
@@ -46,6 +47,32 @@ class SlowViewerTest extends RawRecordFixture implements SilenceEvents.Listener 
     assertThatThrownBy(() -> runRound(stalledViewers.getFirst())).hasMessageContaining("slowly");
     runRound(stalledViewers.get(4));
     assertThat(silentCount).isEqualTo((1 + stalledViewers.size()) * KEY_COUNT);
+  }
+
+  @Test
+  void viewerThatEndsAnOldRoundLastDoesNotDisplaceTheOthers() {
+    startCluster(3);
+    restartNodesWith(
+        new StorageConfig(64 << 20, 256 << 10, false, 4 << 20, 1 << 20, 4 << 20, false));
+    var watches = new SharedWatches(client.router(), MAX_WATCH_BYTES);
+    SharedWatches.Viewer current = openViewer(watches);
+    List<SharedWatches.Viewer> slowViewers = new ArrayList<>();
+    for (int sequence = 1; sequence <= 6; sequence++) {
+      saveOldReadings(sequence);
+      runRound(current);
+      runRound(current);
+      slowViewers.add(openViewer(watches));
+      callRouter(() -> slowViewers.getLast().runStep(this));
+    }
+    saveOldReadings(7);
+    runRound(current);
+    runRound(current);
+    slowViewers.forEach(this::runRound);
+
+    saveOldReadings(8);
+
+    assertThatCode(() -> List.of(current, current).forEach(this::runRound))
+        .doesNotThrowAnyException();
   }
 
   private SharedWatches.Viewer openViewer(SharedWatches watches) {
