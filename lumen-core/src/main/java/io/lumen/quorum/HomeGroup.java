@@ -146,9 +146,9 @@ public final class HomeGroup {
     return findMask(peer -> peer.isUnresponsive(refreshNanos));
   }
 
-  /** The same for the homes that have owed a reply, and sent none, for over {@code limitNanos}. */
-  int findSilentMask(long limitNanos) {
-    return findMask(peer -> peer.getLink().getSilenceNanos(refreshNanos) > limitNanos);
+  /** The same for the homes that have owed a reply for over {@code limitNanos}. */
+  int findLaggingMask(long limitNanos) {
+    return findMask(peer -> peer.getLink().getOldestRequestAgeNanos(refreshNanos) > limitNanos);
   }
 
   long getRefreshNanos() {

@@ -71,8 +71,8 @@ public final class WriteRound extends Round {
 
   private boolean hasRefusedRecord;
 
-  /** No vote is expected from a home that has been silent for longer. */
-  private long maxSilenceNanos = PeerState.UNRESPONSIVE_NANOS;
+  /** No vote is expected from a home that has owed a reply for longer. */
+  private long maxLagNanos = Long.MAX_VALUE;
 
   /**
    * For each record, its outcome so far, and the homes with no room, no verdict, CONFLICT,
@@ -128,13 +128,14 @@ public final class WriteRound extends Round {
   }
 
   private boolean expectsFurtherVote() {
-    return (getPendingMask() & ~homes.findSilentMask(maxSilenceNanos)) != 0;
+    return (getPendingMask() & ~homes.findUnresponsiveMask() & ~homes.findLaggingMask(maxLagNanos))
+        != 0;
   }
 
   /** A read can replace the vote, so a home may take only a little longer than the quorum did. */
   private boolean tryAwaitFurtherVote() {
     long elapsedNanos = homes.getRefreshNanos() - startNanos;
-    maxSilenceNanos = Math.min(maxSilenceNanos, elapsedNanos + Coordinator.STALL_NANOS);
+    maxLagNanos = Math.min(maxLagNanos, elapsedNanos + Coordinator.STALL_NANOS);
     return expectsFurtherVote();
   }
 

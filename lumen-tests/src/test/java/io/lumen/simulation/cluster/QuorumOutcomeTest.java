@@ -67,6 +67,28 @@ class QuorumOutcomeTest extends RawRecordFixture {
         .isLessThan(MILLISECONDS.toNanos(500));
   }
 
+  /** Its commits take 900 ms, but it keeps answering other requests. */
+  @Test
+  void aLaggingThirdHomeIsNotAwaited() {
+    storeOnOneHome(false);
+    getNode(2).getDisk().setFsyncLatency(MILLISECONDS.toNanos(900), MILLISECONDS.toNanos(901));
+    byte[] otherKey = (Meters.UNTRACKED_KEY_PREFIX + 3).getBytes(UTF_8);
+    for (int millis = 0; millis < 3000; millis += 20) {
+      client
+          .thread()
+          .schedule(
+              MILLISECONDS.toNanos(millis),
+              () -> {
+                var _ = client.router().locate(otherKey);
+              });
+    }
+    long startNanos = cluster.getSimulation().getNanos();
+
+    assertThat(writeLowerVersions()).containsExactly(Outcome.STALE_GENERATION, Outcome.SUPERSEDED);
+    assertThat(cluster.getSimulation().getNanos() - startNanos)
+        .isLessThan(MILLISECONDS.toNanos(500));
+  }
+
   @Test
   void theThirdVoteDecidesWithoutARead() {
     storeOnOneHome(false);
