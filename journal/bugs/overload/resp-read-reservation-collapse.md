@@ -25,6 +25,16 @@ If a value reaches it, the read is repeated without a limit, and with the old re
 
 **Wrong guess.** The first version repeated a whole run of 500 reads for a client that did not read. Its 32 MB of replies got it evicted at once, which `ResourceLimitsTest` noticed. A run now fits in a quarter of the quota.
 
+**On processes.** The report's script, alternating on 7 CPUs of an idle 32-vCPU EPYC VM, with logs in memory:
+
+| Build | Saved writes/s of 9,000 | Write p99 |
+|---|---|---|
+| 0.4.0 | 4,915; 3,461; 3,441 | 24; 34; 33 s |
+| With the fix | 9,062; 8,909; no verdict | 3.2; 3.6 s |
+
+In the third run, the script's reference load through the Java client had 2,607 errors, which its precondition forbids; the second had 466, and 0.4.0 had 0, 0 and 10. That load does not use a gateway.
+The cause is not traced. That build also waited for [a lagging third home](../history/disputed-write-waits-for-lagging-home.md), and no longer cancels repair beside the starved homes.
+
 **Cost.** A connection's first read of a value above its limit takes two rounds. The quota can be exceeded by one result, which is at most a sixteenth of the heap.
 
 **What remains.** A request's deadline still starts at its admission. A write-back of a truncated value reads its batch's whole values, which only the size of a reply bounds. Reads of cut-offs keep the old reservation.

@@ -2,6 +2,7 @@ package io.lumen.gateway;
 
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -74,8 +75,10 @@ public final class Quota {
     return isRoomAwaited && retainedBytes > smallLimitBytes;
   }
 
-  boolean hasWaiters() {
-    return !waitingGroups.isEmpty();
+  /** Returns whether a share other than {@code ownShares} waits. */
+  boolean hasOtherWaiters(Share... ownShares) {
+    return waitingGroups.stream().mapToLong(group -> group.waiters.size()).sum()
+        > Stream.of(ownShares).filter(Share::isWaiting).count();
   }
 
   boolean hasWaiters(int setIndex) {
@@ -122,7 +125,7 @@ public final class Quota {
   }
 
   private void scheduleResume() {
-    if (hasWaiters()) {
+    if (!waitingGroups.isEmpty()) {
       resumeScheduler.run();
     }
   }

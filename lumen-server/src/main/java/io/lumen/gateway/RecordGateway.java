@@ -159,9 +159,7 @@ public final class RecordGateway {
     replyQuota.resumeWaiters();
     inputQuota.resumeWaiters();
     // An eviction releases memory, which schedules the next call.
-    if (replyQuota.isBlockedByRetainedBytes()) {
-      evictLargest(Account::isSlowReader);
-    } else if (inputQuota.hasWaiters() || replyQuota.hasWaiters()) {
+    if (!accountsWithUnsentBytes.isEmpty()) {
       evictLargest(account -> account.isSlowReader() && account.holdsAwaitedMemory());
     }
     scheduleTick();
@@ -214,10 +212,7 @@ public final class RecordGateway {
     /** For the results of reads: see {@link #computeResultBytes}. */
     public final Quota.Share reads;
 
-    /**
-     * For the set index {@link Quota#WHOLE_READS}. Its wait outlasts the connection, because the
-     * repeated read is in flight.
-     */
+    /** For the repetitions of truncated reads; see {@link #tryAcquireWholeRead}. */
     public final Quota.Share wholeReads;
 
     public final ReadLimit readLimit = new ReadLimit();
@@ -232,6 +227,9 @@ public final class RecordGateway {
     private Runnable uploadCanceller = this::evict;
     private IntSupplier replicaSetPredictor = () -> Quota.NO_SET;
     private boolean isUploading;
+
+    /** Whether admitted requests keep their memory until the client reads. */
+    private boolean isWholeReadDeferred;
 
     /** The input that has arrived since tick {@link #progressTick}. */
     private long progressBytes;
@@ -266,9 +264,21 @@ public final class RecordGateway {
       return input.requestRead();
     }
 
-    /** Returns false while the client has to read its replies before it gets further ones. */
-    public boolean acceptsReplies() {
-      return isClosed || channel.isWritable();
+    /**
+     * Acquires memory of {@link #wholeReads}, or returns false. Like a new request, the read first
+     * waits until the client has taken its earlier replies.
+     */
+    public boolean tryAcquireWholeRead(long byteCount) {
+      isWholeReadDeferred = !channel.isWritable();
+      if (isWholeReadDeferred) {
+        wholeReads.cancelWait();
+        return false;
+      }
+      return wholeReads.tryAcquire(byteCount, Quota.WHOLE_READS);
+    }
+
+    public boolean isClosed() {
+      return isClosed;
     }
 
     /** Returns whether memory is free for input that the connection cannot execute yet. */
@@ -425,9 +435,14 @@ public final class RecordGateway {
       unsentBytes = byteCount;
     }
 
+    /** Returns whether others wait for memory that only this client's reading would release. */
     private boolean holdsAwaitedMemory() {
-      return (inputQuota.hasWaiters() && input.getHeldBytes() > 0)
-          || (replyQuota.hasWaiters() && reads.getHeldBytes() > 0);
+      return ((isWholeReadDeferred || replyQuota.isBlockedByRetainedBytes())
+              && replyQuota.hasOtherWaiters(reads, wholeReads))
+          || (isWholeReadDeferred
+              && writes.getHeldBytes() > 0
+              && writeQuota.hasOtherWaiters(writes))
+          || (inputQuota.hasWaiters() && input.getHeldBytes() > 0);
     }
 
     private boolean isSlowReader() {
@@ -458,6 +473,7 @@ public final class RecordGateway {
         setUploading(false);
         writes.cancelWait();
         reads.cancelWait();
+        wholeReads.cancelWait();
       }
     }
   }

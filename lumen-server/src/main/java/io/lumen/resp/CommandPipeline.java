@@ -4,7 +4,6 @@ import io.lumen.client.LumenException;
 import io.lumen.gateway.Backend;
 import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.Quota;
-import io.lumen.gateway.ReadLimit;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
@@ -374,6 +373,9 @@ final class CommandPipeline {
 
   private void removeDoneRuns() {
     for (Run run : sealedRuns) {
+      if (run.state == Run.State.TRUNCATED && account.isClosed()) {
+        run.state = Run.State.DONE; // Its reply is never sent.
+      }
       // Its reply may wait long for an earlier write, and must not block other readers meanwhile.
       if (run.state == Run.State.DONE && !run.isWrite) {
         long excessBytes =
@@ -407,12 +409,10 @@ final class CommandPipeline {
    */
   private void tryStartWholeRead(Run run) {
     long byteCount = RUN_OVERHEAD_BYTES + gateway.computeResultBytes(run.records.size());
-    if (account.acceptsReplies() && account.wholeReads.tryAcquire(byteCount, Quota.WHOLE_READS)) {
+    if (account.tryAcquireWholeRead(byteCount)) {
       account.reads.release(run.reservedByteCount);
       run.reservedByteCount = byteCount;
-      run.isWholeRead = true;
-      run.valueLimit = ReadLimit.NONE;
-      run.start(gateway.getBackend(), account.readLimit, onProgress);
+      run.startWholeRead(gateway.getBackend(), account.readLimit, onProgress);
     }
   }
 
@@ -428,7 +428,7 @@ final class CommandPipeline {
       Command command = Command.getByOrdinal(entry & ((1 << COMMAND_BITS) - 1));
       int recordCount = entry >>> COMMAND_BITS;
       if (!overlappedWrites.isEmpty()) {
-        run.mergeNext(recordCount, keyOrder, overlappedWrites);
+        run.mergeNext(command, recordCount, keyOrder, overlappedWrites);
       }
       keyOrder.forgetOldest(recordCount);
       if (run.writeReply(command, recordCount, gateway.getLimits().maxResultBytes(), writer)) {

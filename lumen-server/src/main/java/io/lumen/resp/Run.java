@@ -10,6 +10,7 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.routing.ReadResult;
+import io.lumen.routing.RecordLifeCycle;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
@@ -108,14 +109,18 @@ final class Run {
   }
 
   private void finishRead(ReadResult read, ReadLimit readLimit, Runnable onEnd) {
-    if (readLimit.recordResult(read.records(), valueLimit)) {
-      read.records().release();
-      state = State.TRUNCATED;
-    } else {
-      result = read;
-      state = State.DONE;
-    }
+    result = read;
+    state = readLimit.recordResult(read.records(), valueLimit) ? State.TRUNCATED : State.DONE;
     onEnd.run();
+  }
+
+  /** Discards a truncated result, and reads again without a limit. */
+  void startWholeRead(Backend backend, ReadLimit readLimit, Runnable onEnd) {
+    Objects.requireNonNull(result).records().release();
+    result = null;
+    isWholeRead = true;
+    valueLimit = ReadLimit.NONE;
+    start(backend, readLimit, onEnd);
   }
 
   /** Returns the most memory that the result of this finished read can take. */
@@ -128,7 +133,7 @@ final class Run {
    * Passes the next {@code recordCount} records, which are the oldest of {@code keyOrder}, through
    * {@code writes}. It precedes their {@link #writeReply}.
    */
-  void mergeNext(int recordCount, KeyOrder keyOrder, OverlappedWrites writes) {
+  void mergeNext(Command command, int recordCount, KeyOrder keyOrder, OverlappedWrites writes) {
     for (int offset = 0; offset < recordCount; offset++) {
       int index = repliedCount + offset;
       int keyHash = keyOrder.getKeyHash(offset);
@@ -136,7 +141,12 @@ final class Run {
         mergedCount++;
         mergeRead(keyHash, index, writes);
       } else if (isWrite) {
-        writes.recordOutcome(keyHash, records, index, outcomes[index]);
+        // A superseded reset is reported as done, so it may take effect just before that write.
+        Outcome outcome =
+            command == Command.METER_RESET
+                ? RecordLifeCycle.convertResetOutcome(outcomes[index])
+                : outcomes[index];
+        writes.recordOutcome(keyHash, records, index, outcome);
       }
     }
   }

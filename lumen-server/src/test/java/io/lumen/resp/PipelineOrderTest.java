@@ -236,6 +236,14 @@ class PipelineOrderTest {
   }
 
   @Example
+  void aReadAfterASupersededResetDoesNotFail() {
+    String commands = "METER.RESET a 40\r\nGET a\r\nMETER.PUT a 40:5 later\r\n";
+
+    assertThat(runAroundOtherWrite(commands, "METER.PUT a 40:3 new"))
+        .isEqualTo("+OK\r\n$-1\r\n+SAVED\r\n");
+  }
+
+  @Example
   void consecutiveLocatesOverlapAndKeepTheReplyOrder() {
     var fixture = new RespFixture();
     Client client = fixture.connect();

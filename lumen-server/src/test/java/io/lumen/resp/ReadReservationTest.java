@@ -104,12 +104,53 @@ class ReadReservationTest {
     waiting.send(encodeRead("absent", 5000));
     assertThat(waiting.receiveAll()).isEmpty();
 
-    for (int tick = 0; tick < 12; tick++) {
-      fixture.scheduler.advanceTime(TimeUnit.MILLISECONDS.toNanos(250));
-    }
+    advanceThreeSeconds();
 
     assertThat(stalled.isOpen()).isFalse();
     stalled.receiveAll();
     assertThat(waiting.receiveAll()).startsWith("*5000");
+  }
+
+  @Test
+  void clientThatDoesNotReadIsEvictedOnceItsDeferredWriteBlocksOthers() {
+    fixture.connect().call("METER.PUT", "large", "1", LARGE_VALUE);
+    String record = encode("large", "2", LARGE_VALUE).substring("*3\r\n".length());
+    String batch = "*61\r\n$10\r\nMETER.MPUT\r\n" + record.repeat(20);
+    Client stalled = fixture.connect();
+    stalled.isReadingReplies = false;
+    stalled.send(encodeRead("large", 20).repeat(10) + batch);
+    stalled.receiveAll();
+    Client waiting = fixture.connect();
+    waiting.send(batch);
+    assertThat(waiting.receiveAll()).isEmpty();
+
+    advanceThreeSeconds();
+
+    assertThat(stalled.isOpen()).isFalse();
+    stalled.receiveAll();
+    assertThat(waiting.receiveAll()).startsWith("*20");
+  }
+
+  @Test
+  void slowReaderThatWaitsOnlyForItselfIsNotEvicted() {
+    Client client = fixture.connect();
+    client.call("METER.PUT", "large", "1", LARGE_VALUE);
+    client.isReadingReplies = false;
+    client.send(encodeRead("large", 100));
+    pending.removeFirst().run();
+    client.receive();
+    // This read waits for the quota, which the whole read and then its reply hold.
+    client.send(encodeRead("large", 100));
+    client.receiveAll();
+
+    advanceThreeSeconds();
+
+    assertThat(client.isOpen()).isTrue();
+  }
+
+  private void advanceThreeSeconds() {
+    for (int tick = 0; tick < 12; tick++) {
+      fixture.scheduler.advanceTime(TimeUnit.MILLISECONDS.toNanos(250));
+    }
   }
 }
