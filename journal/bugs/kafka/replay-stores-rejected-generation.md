@@ -7,7 +7,7 @@ Status: fixed, unless the record's timestamp is over 2 hours ahead.
 **Cause.** The generation and the time were compared with the present clock, so a record's validity changed between deliveries.
 
 **Fix.** `ReadingConverter` compares both with the record's Kafka timestamp. That alone is not enough, because a producer sets the timestamp: a record can be valid by it, and ahead of the clock.
-Such a record now waits, like a refused new key, if the clock will allow it within 2 hours. Kafka 4 by default accepts timestamps up to 1 hour ahead.
+Such a record now [waits](early-record-withholds-others.md), if the clock will allow it within 2 hours. Kafka 4 by default accepts timestamps up to 1 hour ahead.
 
 **Still open.** A record that is further ahead is a dead letter, and a replay after its time stores it. By then it equals, byte for byte, a valid record that was produced later,
 so only a stored list of rejections could tell them apart. Waiting without limit was rejected: one timestamp of 2090 would stop its partition's offset for good, and a wrong generation would always be stored.

@@ -11,6 +11,6 @@ A stopping task is asked for every partition that it ever had, and Connect commi
 
 **Rejected,** from the source of `WorkerSinkTask` 4.3.1: removing the entries by reflection. Connect copies them before `preCommit`, and adds them again after `close`.
 
-**Cost.** A task that has ever lost a partition commits nothing when it stops. The next start replays up to one commit interval, and repeats those dead letters.
+**Cost.** That fix caused [stop-omits-final-commit](stop-omits-final-commit.md). With the fix of that entry, none.
 
-**Tests.** `SinkRebalanceTest.stoppingTaskCommitsNothingIfItIsAskedForARevokedPartition`. `SinkDeliveryModelTest` has Connect's bookkeeping, with interrupted revocations.
+**Tests.** `SinkRebalanceTest.stoppingTaskCommitsItsPartitionsAndNoRevokedOne`. `SinkDeliveryModelTest` has Connect's bookkeeping, with interrupted revocations.

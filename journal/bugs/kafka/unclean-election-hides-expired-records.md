@@ -10,7 +10,8 @@ Status: fixed, with a limit.
 Filtered records and markers after the last delivered record have no epoch of their own, so an offset's history now also names the epoch of the last of them. The format is unchanged.
 A first version named the current leader's epoch. Kafka removes an empty epoch, so a lost one could not be told from that, and two unclean elections hid the loss.
 
-**Cost.** A log that diverges exactly at its start is reported without a loss. So, once, can be an offset of 0.4.0 that has only filtered records since an election, if its last delivered record has expired.
+**Cost.** A log that diverges exactly at its start is reported without a loss. So, once, can be an offset of 0.4.0 that has only filtered records since an election, if its last delivered record has expired
+([upgrade-reports-aborted-as-lost](upgrade-reports-aborted-as-lost.md)).
 
 **Limits.** A new log that starts exactly at the committed offset gives the same answers as a clean election followed by expiry. If it starts above, the reported range omits the reused offsets; the model test found that, and the message now says so.
 

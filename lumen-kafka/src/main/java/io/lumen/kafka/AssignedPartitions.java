@@ -169,7 +169,7 @@ final class AssignedPartitions {
   /**
    * Returns an offset for each of the partitions or for none, because Connect adds an unchecked
    * offset for a partition that the result omits. It also does so for a revoked partition, if a
-   * wakeup interrupted that revocation; a stopping task is asked for all that it ever had.
+   * wakeup interrupted that revocation.
    */
   Map<TopicPartition, OffsetAndMetadata> getCommittableOffsets(
       Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {

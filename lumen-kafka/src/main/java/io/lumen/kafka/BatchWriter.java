@@ -46,10 +46,13 @@ final class BatchWriter {
    */
   private static final Duration MAX_CLOCK_WAIT = Duration.ofHours(2);
 
+  /** The resolution and the minimum of the delay before evicted early records are replayed. */
+  private static final Duration CLOCK_WAIT_STEP = Duration.ofSeconds(10);
+
   private enum Readiness {
     READY,
     NEEDS_UPGRADE,
-    /** Valid by its timestamp, so that a replay would store it. It waits as {@code OVERLOADED}. */
+    /** Valid by its timestamp, so that a replay would store it. It counts as {@code OVERLOADED}. */
     AHEAD_OF_CLOCK
   }
 
@@ -151,7 +154,7 @@ final class BatchWriter {
           ? Readiness.READY
           : Readiness.NEEDS_UPGRADE;
     } catch (IllegalArgumentException e) {
-      if (isWritableAfterMaxClockWait(record)) {
+      if (isWritableAfter(record, MAX_CLOCK_WAIT)) {
         retryWarning.logWarning(record.source(), "cause=" + e.getMessage());
         return Readiness.AHEAD_OF_CLOCK;
       }
@@ -159,11 +162,11 @@ final class BatchWriter {
     }
   }
 
-  private boolean isWritableAfterMaxClockWait(PendingRecord record) {
+  private boolean isWritableAfter(PendingRecord record, Duration delay) {
     try {
       client.isWriteSupported(
-          Math.max(0, record.generation() - MAX_CLOCK_WAIT.toMillis()),
-          Math.max(0, record.time() - MAX_CLOCK_WAIT.toSeconds()));
+          Math.max(0, record.generation() - delay.toMillis()),
+          Math.max(0, record.time() - delay.toSeconds()));
       return true;
     } catch (IllegalArgumentException e) {
       return false;
@@ -192,18 +195,47 @@ final class BatchWriter {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The queued attempt carries any failure.
   private void startAttempt(PendingBatch batch, RecordGroup group) {
-    if (!batch.isFinished()) {
-      long nowNanos = clock.getAsLong();
-      stallDeadlines.add(new StallDeadline(batch, nowNanos + stallTimeoutNanos));
-      CompletableFuture<List<Outcome>> result =
-          group.readiness() == Readiness.AHEAD_OF_CLOCK
-              ? CompletableFuture.completedFuture(
-                  Collections.nCopies(group.records().size(), Outcome.OVERLOADED))
-              : client.writeRecords(group.encodedRecords());
-      var attempt =
-          new Attempt(batch, group.readiness() == Readiness.NEEDS_UPGRADE, nowNanos, result);
-      result.whenComplete((outcomes, failure) -> completedAttempts.add(attempt));
+    if (batch.isFinished()) {
+      return;
     }
+    if (group.readiness() == Readiness.AHEAD_OF_CLOCK) {
+      deferEarlyBatch(batch);
+      return;
+    }
+    long nowNanos = clock.getAsLong();
+    stallDeadlines.add(new StallDeadline(batch, nowNanos + stallTimeoutNanos));
+    CompletableFuture<List<Outcome>> result = client.writeRecords(group.encodedRecords());
+    var attempt =
+        new Attempt(batch, group.readiness() == Readiness.NEEDS_UPGRADE, nowNanos, result);
+    result.whenComplete((outcomes, failure) -> completedAttempts.add(attempt));
+  }
+
+  /**
+   * Defers a batch that is ahead of the clock. That says nothing about its replica set, so it does
+   * not become blocked, and the replay of its evicted records depends only on the clock.
+   */
+  private void deferEarlyBatch(PendingBatch batch) {
+    batch.getRecords().forEach(unused -> metrics.countOutcome(Outcome.OVERLOADED));
+    batch.scheduleClockCheck(clock.getAsLong());
+    if (batch.exceedsRefusedBytesLimit()) {
+      long requeueMillis = client.getUnixMillis() + computeClockWait(batch.getRecords()).toMillis();
+      metrics.countDeferredRecords(batch.evictEarlyRecords(requeueMillis));
+    }
+    if (!batch.isFinished()) {
+      retries.add(batch);
+    }
+  }
+
+  /** Returns the lowest multiple of {@link #CLOCK_WAIT_STEP} after which any record is writable. */
+  private Duration computeClockWait(List<PendingRecord> records) {
+    Duration wait = MAX_CLOCK_WAIT;
+    for (PendingRecord record : records) {
+      while (wait.compareTo(CLOCK_WAIT_STEP) > 0
+          && isWritableAfter(record, wait.minus(CLOCK_WAIT_STEP))) {
+        wait = wait.minus(CLOCK_WAIT_STEP);
+      }
+    }
+    return wait;
   }
 
   /** Applies the outcomes that have arrived, and sends the retries that are due. Never blocks. */

@@ -4,12 +4,16 @@ import java.util.Set;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Refuses compacted topics. Compaction keeps a key's last record instead of its highest version,
- * and removes deletions. Its gaps cannot be told from those of aborted transactions.
+ * and removes deletions. To a {@code read_committed} consumer, its gaps look like aborted records.
  */
 final class CompactedTopics {
+  private static final Logger LOG = LoggerFactory.getLogger(CompactedTopics.class);
+
   private final TopicCatalog catalog;
   private final boolean isSkipEnabled;
   private @Nullable ConnectException failure;
@@ -38,6 +42,11 @@ final class CompactedTopics {
                     "Cannot read the cleanup.policy: topics=" + topics,
                     "Allow the operation DescribeConfigs to the consumer's principal"),
                 e);
+      }
+      if (failure != null) {
+        LOG.warn(
+            "{}. The task commits no offset, and fails once Lumen has stored its buffered records.",
+            failure.getMessage());
       }
     }
     return failure == null;

@@ -3,6 +3,8 @@ package io.lumen.kafka;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -35,6 +37,7 @@ final class ConnectInternals {
 
   static ConsumerState createConsumerState(SinkTaskContext context) {
     Consumer<?, ?> consumer = getConsumer(context);
+    var consumedOffsets = (Map<?, ?>) readField(readField(context, "sinkTask"), "currentOffsets");
     return new ConsumerState() {
       @Override
       public int getLeaderEpoch(SinkRecord record) {
@@ -51,6 +54,12 @@ final class ConnectInternals {
         } catch (TimeoutException e) {
           return OptionalLong.empty();
         }
+      }
+
+      @Override
+      public void removeConsumedOffsets(Collection<TopicPartition> partitions) {
+        // At a stop, partitions is the key set of that map.
+        List.copyOf(partitions).forEach(consumedOffsets::remove);
       }
     };
   }

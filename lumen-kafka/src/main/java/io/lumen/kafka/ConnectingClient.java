@@ -56,6 +56,11 @@ final class ConnectingClient implements SinkClient, AutoCloseable {
   }
 
   @Override
+  public long getUnixMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public int[] getReplicaSetIndexes() {
     return connection.join().getReplicaSetIndexes();
   }

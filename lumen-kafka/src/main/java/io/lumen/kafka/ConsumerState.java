@@ -1,5 +1,6 @@
 package io.lumen.kafka;
 
+import java.util.Collection;
 import java.util.OptionalLong;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -14,4 +15,10 @@ interface ConsumerState {
    * Connect's consumed offset, it is past transaction markers and aborted records. Never blocks.
    */
   OptionalLong findPosition(TopicPartition partition);
+
+  /**
+   * Removes Connect's consumed offsets of {@code partitions}, so that no later commit includes
+   * them. Connect does that for lost partitions, but not for revoked ones.
+   */
+  void removeConsumedOffsets(Collection<TopicPartition> partitions);
 }

@@ -116,7 +116,7 @@ public final class LumenSinkTask extends SinkTask {
 
   @Override
   public void close(Collection<TopicPartition> partitions) {
-    requireNonNull(pipeline).resetPartitions(partitions);
+    requireNonNull(pipeline).closePartitions(partitions);
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Decides where a task reads one topic partition, and which of the records it writes. The records
@@ -36,6 +35,15 @@ final class PartitionCursor {
 
   /** The same for records whose last attempt may have failed because the replica set stalled. */
   private final Map<Integer, LongSummaryStatistics> stalledOffsetsBySet = new HashMap<>();
+
+  /** The same for records that are ahead of the clock. */
+  private final Map<Integer, LongSummaryStatistics> earlyOffsetsBySet = new HashMap<>();
+
+  /** The Unix time at which the first of each replica set's early records can be written. */
+  private final Map<Integer, Long> requeueMillisBySet = new HashMap<>();
+
+  private final List<Map<Integer, LongSummaryStatistics>> evictionMaps =
+      List.of(evictedOffsetsBySet, stalledOffsetsBySet, earlyOffsetsBySet);
 
   /** The replica sets that have records in this topic partition. */
   private final BitSet knownSets = new BitSet();
@@ -113,6 +121,24 @@ final class PartitionCursor {
         .accept(offset);
   }
 
+  /** Notes a record that has left the heap, because it is ahead of the clock. */
+  void addEarlyOffset(int setIndex, long offset, long requeueMillis) {
+    earlyOffsetsBySet
+        .computeIfAbsent(setIndex, unused -> new LongSummaryStatistics())
+        .accept(offset);
+    requeueMillisBySet.merge(setIndex, requeueMillis, Math::min);
+  }
+
+  /** Adds early records to the gaps once one of them is due. That interrupts no replay. */
+  void requeueEarlyOffsets(long unixMillis) {
+    requeueOffsets(
+        earlyOffsetsBySet,
+        set ->
+            unixMillis >= requireNonNull(requeueMillisBySet.get(set))
+                && !gapsBySet.containsKey(set));
+    requeueMillisBySet.keySet().retainAll(earlyOffsetsBySet.keySet());
+  }
+
   /**
    * Adds evicted records to the gaps of each replica set that has no blocked batch. An earlier
    * replay would only fill the set with refused records again, unless the set is in {@code
@@ -148,7 +174,7 @@ final class PartitionCursor {
   /** Forgets the skipped and evicted records below {@code offset}. */
   void removeGapsBelow(long offset) {
     gapsBySet.values().forEach(gaps -> gaps.removeOffsetsBelow(offset));
-    for (var offsetsBySet : List.of(evictedOffsetsBySet, stalledOffsetsBySet)) {
+    for (var offsetsBySet : evictionMaps) {
       offsetsBySet.values().removeIf(offsets -> offsets.getMax() < offset);
       offsetsBySet.replaceAll(
           (setIndex, offsets) ->
@@ -158,15 +184,15 @@ final class PartitionCursor {
   }
 
   boolean hasGaps() {
-    return !gapsBySet.isEmpty() || !evictedOffsetsBySet.isEmpty() || !stalledOffsetsBySet.isEmpty();
+    return !gapsBySet.isEmpty() || evictionMaps.stream().anyMatch(it -> !it.isEmpty());
   }
 
   /** Returns {@link Long#MAX_VALUE} if no record is skipped or evicted. */
   long getFirstSkippedOffset() {
     return LongStream.concat(
             gapsBySet.values().stream().mapToLong(OffsetGaps::getFirstOffset),
-            Stream.concat(
-                    evictedOffsetsBySet.values().stream(), stalledOffsetsBySet.values().stream())
+            evictionMaps.stream()
+                .flatMap(it -> it.values().stream())
                 .mapToLong(LongSummaryStatistics::getMin))
         .min()
         .orElse(Long.MAX_VALUE);

@@ -142,6 +142,37 @@ final class PendingBatch {
     retryNanos = nowNanos + backoffNanos;
   }
 
+  /** Sets the time of the next attempt, and keeps the backoff. */
+  void scheduleClockCheck(long nowNanos) {
+    markStalled();
+    retryNanos = nowNanos + MAX_BACKOFF_NANOS;
+  }
+
+  boolean exceedsRefusedBytesLimit() {
+    return buffer.getStalledBytes(buffer.getSetIndex(ringPartition))
+        > buffer.getRefusedBytesLimit();
+  }
+
+  /**
+   * Leaves the records in Kafka until the Unix time {@code requeueMillis}, and returns their
+   * number. One record of a replica set's only stalled batch stays, so that a single record needs
+   * no replay.
+   */
+  int evictEarlyRecords(long requeueMillis) {
+    int keptCount = buffer.getStalledBytes(buffer.getSetIndex(ringPartition)) == heapBytes ? 1 : 0;
+    List<PendingRecord> evictedRecords = records.subList(keptCount, records.size());
+    for (PendingRecord record : evictedRecords) {
+      backlog
+          .getCursor()
+          .addEarlyOffset(
+              buffer.findSetIndex(record.key()),
+              record.source().originalKafkaOffset(),
+              requeueMillis);
+    }
+    retainRecords(List.copyOf(records.subList(0, keptCount)));
+    return evictedRecords.size();
+  }
+
   /**
    * Call it when every record may have been refused for lack of room. Full nodes refuse new keys
    * for hours but take overwrites, so such records must not fill their replica set. Those of a

@@ -12,6 +12,9 @@ interface SinkClient {
 
   long getClusterId();
 
+  /** Returns the time of the wall clock. It needs no connection. */
+  long getUnixMillis();
+
   /** Returns the index of the replica set of each of Lumen's partitions. */
   int[] getReplicaSetIndexes();
 

@@ -100,6 +100,15 @@ final class SinkPipeline {
     setPaused(true);
   }
 
+  /**
+   * Call it when partitions are revoked. A stopping task is asked for each partition that has a
+   * consumed offset, and can commit only all of them or none.
+   */
+  void closePartitions(Collection<TopicPartition> revokedPartitions) {
+    resetPartitions(revokedPartitions);
+    consumer.removeConsumedOffsets(revokedPartitions);
+  }
+
   /** Sends the records of one poll, which may be none, and prepares the next poll. */
   void putRecords(Collection<SinkRecord> records) {
     if (hasConversionFailed.getAsBoolean()) {
@@ -233,6 +242,7 @@ final class SinkPipeline {
                   setIndex -> buffer.getBlockedBatchCount(setIndex) > 0,
                   acceptingSets,
                   recoveredSets);
+              cursor.requeueEarlyOffsets(client.getUnixMillis());
               cursor
                   .planSeek(nowNanos, buffer.getFullSets())
                   .ifPresent(offset -> context.offset(partition, offset));

@@ -16,9 +16,6 @@ final class FakeConnectTask {
   private final FakeTaskContext context;
   private final FakeTopicCatalog catalog;
 
-  /** Connect keeps the entries of revoked partitions. */
-  private final Map<TopicPartition, OffsetAndMetadata> consumedOffsets = new HashMap<>();
-
   /** Includes seeks. Connect commits the entry of a partition that the task's result omits. */
   private final Map<TopicPartition, OffsetAndMetadata> lastCommittedOffsets = new HashMap<>();
 
@@ -29,6 +26,7 @@ final class FakeConnectTask {
     this.context = context;
     this.catalog = catalog;
     context.assignment.clear();
+    context.consumedOffsets.clear();
     context.seekOffsets.clear();
   }
 
@@ -42,7 +40,7 @@ final class FakeConnectTask {
   /** A wakeup of the consumer does not stop the commit, but skips what follows it. */
   void revokePartition(TopicPartition partition, boolean hasWakeup) {
     commitOffsets(Set.of(partition));
-    pipeline.resetPartitions(List.of(partition));
+    pipeline.closePartitions(List.of(partition));
     context.assignment.remove(partition);
     if (!hasWakeup) {
       lastCommittedOffsets.remove(partition);
@@ -58,7 +56,7 @@ final class FakeConnectTask {
   private void seekTo(TopicPartition partition, long offset) {
     positions.put(partition, offset);
     context.positions.remove(partition);
-    consumedOffsets.put(partition, new OffsetAndMetadata(offset));
+    context.consumedOffsets.put(partition, new OffsetAndMetadata(offset));
     lastCommittedOffsets.put(partition, new OffsetAndMetadata(offset));
   }
 
@@ -71,7 +69,7 @@ final class FakeConnectTask {
     positions.put(partition, endOffset);
     context.positions.put(partition, endOffset);
     pipeline.putRecords(records);
-    consumedOffsets.put(partition, new OffsetAndMetadata(endOffset));
+    context.consumedOffsets.put(partition, new OffsetAndMetadata(endOffset));
   }
 
   void putNothing() {
@@ -79,11 +77,11 @@ final class FakeConnectTask {
   }
 
   void stopTask() {
-    commitOffsets(consumedOffsets.keySet());
+    commitOffsets(context.consumedOffsets.keySet());
   }
 
   void commitOffsets(Set<TopicPartition> partitions) {
-    var request = new HashMap<>(consumedOffsets);
+    var request = new HashMap<>(context.consumedOffsets);
     request.keySet().retainAll(partitions);
     Map<TopicPartition, OffsetAndMetadata> result = pipeline.getCommittableOffsets(request);
     if (result.isEmpty()) {

@@ -53,6 +53,11 @@ final class FakeSinkClient implements SinkClient {
   }
 
   @Override
+  public long getUnixMillis() {
+    return unixMillis;
+  }
+
+  @Override
   public int[] getReplicaSetIndexes() {
     return setIndexes.clone();
   }

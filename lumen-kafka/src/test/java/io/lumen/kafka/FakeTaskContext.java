@@ -2,6 +2,7 @@ package io.lumen.kafka;
 
 import static io.lumen.kafka.EpochHistory.UNKNOWN_EPOCH;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -26,6 +28,9 @@ final class FakeTaskContext implements SinkTaskContext, ConsumerState {
 
   /** The position that the next poll reports, once. */
   final Map<TopicPartition, Long> positions = new HashMap<>();
+
+  /** Connect keeps the entries of revoked partitions. */
+  final Map<TopicPartition, OffsetAndMetadata> consumedOffsets = new HashMap<>();
 
   boolean isCommitRequested;
   int leaderEpoch = UNKNOWN_EPOCH;
@@ -56,6 +61,11 @@ final class FakeTaskContext implements SinkTaskContext, ConsumerState {
   public OptionalLong findPosition(TopicPartition partition) {
     Long position = positions.remove(partition);
     return position == null ? OptionalLong.empty() : OptionalLong.of(position);
+  }
+
+  @Override
+  public void removeConsumedOffsets(Collection<TopicPartition> partitions) {
+    partitions.forEach(consumedOffsets::remove);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.lumen.kafka;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -28,6 +31,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -71,8 +75,7 @@ class SinkIsolationTest {
   /** Whether a committed offset may still refer to the log before a truncation. */
   private boolean isTruncationPending;
 
-  /** The generation of the records of {@link #isNewKey}. */
-  private long newKeyGeneration;
+  private IntToLongFunction generationByOffset = _ -> 0;
 
   private boolean isSkipExpiredEnabled;
   private int duplicateCount;
@@ -170,7 +173,7 @@ class SinkIsolationTest {
   @Test
   void recordsThatWaitForTheUpgradeStopNoOtherAndAreStoredAfterIt() {
     client.isUpgraded = false;
-    newKeyGeneration = 1_700_000_000_000L;
+    generationByOffset = offset -> isNewKey(offset) ? 1_700_000_000_000L : 0;
 
     runPolls(3_000, POLL_RECORDS / 2);
 
@@ -231,6 +234,69 @@ class SinkIsolationTest {
     assertThat(pipeline.getMetrics().getDeferredTotal()).isPositive();
     assertThat(committedOffset).isGreaterThan(endOffset - 4 * EARLY_RECORD_COUNT);
     assertCatchesUp();
+  }
+
+  /** The first {@code earlyCount} records wait for 25 minutes, and the others for some seconds. */
+  @ParameterizedTest
+  @CsvSource({"25, 2", "25, 20", "5000, 2", "5000, 20"})
+  void recordThatWaitsForTheClockDelaysNoneWithAShorterWait(int earlyCount, int waitSeconds) {
+    long maxGeneration = client.unixMillis + DAYS.toMillis(1);
+    generationByOffset =
+        offset ->
+            maxGeneration
+                + (offset < earlyCount ? MINUTES.toMillis(25) : 6_000 + waitSeconds * 1_000L);
+    endOffset = earlyCount;
+    runPolls(6_000 / POLL_MILLIS, 0);
+
+    endOffset += 10_000;
+    runPolls(45_000 / POLL_MILLIS, 0);
+
+    assertThat(findFirstUnfinishedOffset(offset -> offset >= earlyCount)).isEqualTo(endOffset);
+    assertThat(pipeline.getMetrics().getDeferredTotal()).isPositive();
+    client.unixMillis += MINUTES.toMillis(25);
+    assertCatchesUp();
+  }
+
+  @Test
+  void recordsThatWaitForTheClockAreStoredWhileMoreOfThemArrive() {
+    long maxGeneration = client.unixMillis + DAYS.toMillis(1);
+    generationByOffset =
+        offset -> offset % 2 == 0 ? 0 : maxGeneration + 20_000 + offset / 10 * (long) POLL_MILLIS;
+
+    runPolls(6_000, 10);
+
+    assertThat(findFirstUnfinishedOffset(offset -> offset % 2 == 0))
+        .as("the other records are at most a second behind")
+        .isGreaterThan(endOffset - 1_000 / POLL_MILLIS * 10);
+    assertThat(committedOffset).isGreaterThan(endOffset - 40_000 / POLL_MILLIS * 10);
+    assertCatchesUp();
+  }
+
+  @Test
+  void recordThatWaitsForTheClockDelaysNoneThatIsRefusedBriefly() {
+    long maxGeneration = client.unixMillis + DAYS.toMillis(1);
+    generationByOffset = offset -> offset < 25 ? maxGeneration + MINUTES.toMillis(25) : 0;
+    endOffset = 25;
+    runPolls(500, 0);
+    Arrays.fill(healthBySet, Health.BEHIND_WRITER);
+    runPolls(50, POLL_RECORDS / 2);
+
+    Arrays.fill(healthBySet, Health.HEALTHY);
+    runPolls(500, 0);
+
+    assertThat(findFirstUnfinishedOffset(offset -> offset >= 25)).isEqualTo(endOffset);
+  }
+
+  /** An open bug: this test fails once the task fails before the refusals end. */
+  @Test
+  void taskOnACompactedTopicKeepsRunningWhileEveryNewRecordIsRefusedAtFirst() {
+    Arrays.fill(healthBySet, Health.BEHIND_WRITER);
+    runPolls(500, POLL_RECORDS / 10);
+    catalog.isCompacted = true;
+
+    runPolls(3_000, POLL_RECORDS / 10);
+
+    assertThatThrownBy(this::assertCatchesUp).hasMessageContaining("cleanup.policy");
   }
 
   @Test
@@ -360,6 +426,7 @@ class SinkIsolationTest {
   /** Runs one iteration of Connect's loop, and checks the invariants. */
   private void runPoll() {
     nowMillis += POLL_MILLIS;
+    client.unixMillis += POLL_MILLIS;
     answerWrites();
     applySeek();
     if (context.pausedPartitions.isEmpty()) {
@@ -463,7 +530,7 @@ class SinkIsolationTest {
     if (offset % 991 != 0) {
       record.headers().addLong("sequence", offset);
     }
-    record.headers().addLong("lumen-generation", isNewKey(offset) ? newKeyGeneration : 0);
+    record.headers().addLong("lumen-generation", generationByOffset.applyAsLong(offset));
     return record;
   }
 }

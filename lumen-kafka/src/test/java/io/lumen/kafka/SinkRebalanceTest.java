@@ -1,5 +1,6 @@
 package io.lumen.kafka;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -518,20 +519,84 @@ class SinkRebalanceTest {
     assertSeeksTo(170);
   }
 
-  /** Connect would add the last seek of the revoked partition to any other offset. */
-  @Test
-  void stoppingTaskCommitsNothingIfItIsAskedForARevokedPartition() {
-    context.assignment.add(SECOND);
-    pollNothing();
-    pipeline.resetPartitions(List.of(SECOND));
-    context.assignment.remove(SECOND);
-    pollNothing();
-    storeRecord(FIRST, 0);
+  /** After a wakeup, Connect would commit its last offset of the revoked partition again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stoppingTaskCommitsItsPartitionsAndNoRevokedOne(boolean hasWakeup) {
+    var task = new FakeConnectTask(pipeline, context, catalog);
+    task.assignPartition(FIRST);
+    task.assignPartition(SECOND);
+    task.putNothing();
+    task.applySeeks();
+    task.revokePartition(SECOND, hasWakeup);
+    var nextOwnersOffset = new OffsetAndMetadata(500);
+    catalog.committedOffsets.put(SECOND, nextOwnersOffset);
+    task.putNothing();
+    task.putRecords(FIRST, List.of(createRecord(FIRST, 0)), 1);
+    client.writes.removeLast().outcomes().complete(List.of(Outcome.SAVED));
+    task.putNothing();
 
-    var consumedOffsets =
-        Map.of(FIRST, new OffsetAndMetadata(1), SECOND, new OffsetAndMetadata(500));
-    assertThat(pipeline.getCommittableOffsets(consumedOffsets)).isEmpty();
-    assertThat(commitOffset(FIRST, 1).get(FIRST).offset()).isEqualTo(1);
+    task.stopTask();
+
+    assertThat(catalog.committedOffsets.get(FIRST).offset()).isEqualTo(1);
+    assertThat(catalog.committedOffsets).containsEntry(SECOND, nextOwnersOffset);
+  }
+
+  /**
+   * An open bug: this test fails once the start continues. Release 0.4.0 recorded no epoch for the
+   * aborted offsets 10 to 13, so an unclean election at offset 10 would give the same answers.
+   */
+  @Test
+  void offsetOfThePreviousReleaseReportsExpiredAbortedRecordsAfterACleanElection() {
+    context.startEpoch(0);
+    context.startEpoch(10);
+    String metadata =
+        "lumen.cluster=%016x topic=%s epochs=0:10 next=14".formatted(1, catalog.topicId);
+    catalog.committedOffsets.put(FIRST, new OffsetAndMetadata(10, metadata));
+    catalog.earliestOffset = 12;
+
+    assertStartFails("firstOffset=0, lastOffset=11");
+  }
+
+  /** An open bug: this test fails once the task reports the offsets 0 to 4 as removed. */
+  @Test
+  void offsetsThatAnEarlierCompactionRemovedAreCommitted() {
+    pollNothing();
+    storeRecord(FIRST, 5);
+
+    assertThat(commitOffset(FIRST, 6).get(FIRST).offset()).isEqualTo(6);
+  }
+
+  @Test
+  void taskOnACompactedTopicFailsAlthoughEveryNewRecordWaitsForTheClock() {
+    pollNothing();
+    catalog.isCompacted = true;
+
+    assertThatThrownBy(
+            () -> {
+              for (int offset = 0; offset < 60; offset++) {
+                pollEarlyRecordUnlessPaused(offset);
+                if (offset == 10) {
+                  commitOffset(FIRST, offset + 1);
+                }
+              }
+            })
+        .hasMessageContaining("cleanup.policy");
+
+    assertThat(pipeline.getMetrics().getSavedTotal()).isGreaterThanOrEqualTo(11);
+  }
+
+  /** Stores all writes, advances the clocks by 1 s, and polls a record that waits for 30 s. */
+  private void pollEarlyRecordUnlessPaused(long offset) {
+    client.writes.forEach(write -> write.outcomes().complete(List.of(Outcome.SAVED)));
+    client.writes.clear();
+    client.unixMillis += 1_000;
+    pollNothing();
+    if (context.pausedPartitions.isEmpty()) {
+      SinkRecord record = createRecord(FIRST, offset);
+      record.headers().addLong("lumen-generation", client.unixMillis + DAYS.toMillis(1) + 30_000);
+      pipeline.putRecords(List.of(record));
+    }
   }
 
   @ParameterizedTest
@@ -716,11 +781,15 @@ class SinkRebalanceTest {
   }
 
   private void pollRecord(TopicPartition partition, long offset) {
+    pipeline.putRecords(List.of(createRecord(partition, offset)));
+  }
+
+  private static SinkRecord createRecord(TopicPartition partition, long offset) {
     var record =
         new SinkRecord(
             partition.topic(), partition.partition(), null, new byte[1], null, new byte[1], offset);
     record.headers().addLong("sequence", offset);
-    pipeline.putRecords(List.of(record));
+    return record;
   }
 
   private void storeRecord(TopicPartition partition, long offset) {
