@@ -1,6 +1,6 @@
 # A snapshot with memory resumed as the same run, and no witness objected
 
-Status: open. What remains is a limit that no design removes.
+Status: narrowed again after 0.4.0; see the last section. What remains is open.
 
 **Found by** an independent disk tester (a model). It was found by reading, and has not been shown on real processes: the tester's
 checkpoint tool did not start, and no virtual machines were available.
@@ -23,3 +23,24 @@ every vote, or a signal from the hypervisor. `OpenBugsTest.memorySnapshotVotesWi
 monotonic clock are the same in both, and so are the messages to B while C is silent. The second execution has one failed node, so A and B must answer, and they then answer
 the first one too. A lease on A is restored with its clock. A lease on B would make every pause of one node an outage of its partitions until the `DOWN` verdict, for up to 30 s,
 and the stale read would follow that verdict.
+
+## After 0.4.0: the witness lives
+
+An independent reviewer (a model) noted that the proof above needs a dead C, and that the test's C lives.
+
+**Fix.** A pause of 6 s, a [wall-clock step](suspended-machine-detects-no-pause.md) of 6 s and an [expired lease](../recovery/isolated-minority-serves-old-ring.md) now end the catch-up too, not only the verification.
+The node stops committing, so its commits do not overtake the evidence, and it pulls from every home that is not `DOWN`. That holds for B as well: if it missed the write in a long pause or isolation, it fetches it from C before it votes.
+
+**Tests.** All six cases of `MemorySnapshotTest` read a stale value without the change. Nothing was run on virtual machines.
+
+**Cost.** Such a node votes only after a catch-up, and inherits a restart's [wait for a live but unreachable home](restart-beside-blocked-home.md).
+
+**What remains.** A's wall clock has not stepped yet, and B has neither paused for 6 s nor lost its lease. A and B then answer until a witness's handshake reaches A.
+`OpenBugsTest.memorySnapshotVotesWithOldRecords` still shows it.
+
+**Proof, given that a short stall of one node delays no request.** Let the discarded execution be shorter than a heartbeat interval, send nothing to B, and save one write with C; then C stalls for 2 s.
+In a second execution nothing is restored or written, and C stalls likewise. A's memory and clocks, B's state and all messages between them are the same, and a stalled machine resets no connection.
+So A and B either answer both, or wait for C in every stall of C.
+
+**Not built.** *Stop voting after losing all links:* A learns that a link is dead only after it has voted, and in the test its link to B survives. *Stop after losing any link:* every crash of one node would stop its
+partitions until the verdict. *The VM generation ID:* it could shorten the window on hypervisors that have one, but there was no machine to test it on.

@@ -5,7 +5,7 @@ public interface Scheduler {
   /** Returns monotonic nanoseconds from an arbitrary origin. Callable from any thread. */
   long getNanos();
 
-  /** Returns the wall clock, which may be wrong or jump. No protocol decision depends on it. */
+  /** Returns the wall clock, which may be wrong or jump. No wrong answer may follow from that. */
   long getUnixMillis();
 
   /** Runs the task on this scheduler's thread, after the current task. Callable from any thread. */

@@ -62,6 +62,11 @@ public final class GossipTunnel {
     }
   }
 
+  /** Sends a request on a connection of its own, on which the answer returns. */
+  public void sendRequestOverTcp(Address destination, ByteBuffer datagram) {
+    seedExchange.sendDatagram(destination, datagram);
+  }
+
   private void sendFrame(long diskId, ByteBuffer body) {
     if (links.checkReachable(diskId)
         && links.getLink(diskId).getSilenceNanos(context.scheduler.getNanos())

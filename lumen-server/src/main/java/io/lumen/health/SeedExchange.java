@@ -16,7 +16,8 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the seeds for their node records over TCP, while this node's table is incomplete.
+ * Asks the seeds for their node records over TCP, while this node's table is incomplete. It also
+ * carries the lease requests that get no answer by UDP.
  *
  * <p>All of a node's datagrams to one address are one flow for connection tracking. So a load
  * balancer keeps its first backend, which may be the sender, and a NAT keeps the internal address
@@ -37,11 +38,13 @@ final class SeedExchange {
   }
 
   void sendRequests() {
-    membership.createSeedRequests(
-        (seed, datagram) -> {
-          ByteBuffer body = GossipTunnel.copyBuffer(datagram);
-          scheduler.execute(() -> sendRequest(seed, body));
-        });
+    membership.createSeedRequests(this::sendDatagram);
+  }
+
+  /** Called on the heartbeat thread. */
+  void sendDatagram(Address destination, ByteBuffer datagram) {
+    ByteBuffer body = GossipTunnel.copyBuffer(datagram);
+    scheduler.execute(() -> sendRequest(destination, body));
   }
 
   private void sendRequest(Address seed, ByteBuffer body) {

@@ -1,6 +1,8 @@
 package io.lumen.membership;
 
 import io.lumen.membership.Message.Heartbeat;
+import io.lumen.membership.Message.LeaseGrant;
+import io.lumen.membership.Message.LeaseRequest;
 import io.lumen.membership.Message.Origin;
 import io.lumen.membership.Message.ProbeReport;
 import io.lumen.membership.Message.ProbeRequest;
@@ -47,6 +49,8 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static final int HEARTBEAT_WITH_VOTE_COUNT = 9;
   private static final int REPORT_ANSWER_WITH_TIMING = 10;
   private static final int HEARTBEAT_WITH_DELETE_EPOCH = 11;
+  private static final int LEASE_REQUEST = 12;
+  private static final int LEASE_GRANT = 13;
 
   /** Decodes the header. It has no ring level, so only the handshake restricts the protocols. */
   static Versions decodeVersions(ByteSource source) {
@@ -142,6 +146,8 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
       case REPORT_REQUEST -> new ReportRequest(source.getLong());
       case REPORT_ANSWER, REPORT_ANSWER_WITH_TIMING ->
           new ReportAnswer(source.getLong(), NodeReport.decode(source, type != REPORT_ANSWER));
+      case LEASE_REQUEST -> new LeaseRequest(source.getLong());
+      case LEASE_GRANT -> new LeaseGrant(source.getLong());
       default -> throw new ProtocolException("Unknown message: type=" + type);
     };
   }
@@ -185,6 +191,8 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
           sink.putByte(PROBE_REPORT)
               .putLong(report.subjectDiskId())
               .putByte(report.evidence().ordinal());
+      case LeaseRequest request -> sink.putByte(LEASE_REQUEST).putLong(request.requestId());
+      case LeaseGrant grant -> sink.putByte(LEASE_GRANT).putLong(grant.requestId());
       case WrongCluster _ -> sink.putByte(WRONG_CLUSTER);
       case ReportRequest request -> sink.putByte(REPORT_REQUEST).putLong(request.surveyId());
       case ReportAnswer answer -> {

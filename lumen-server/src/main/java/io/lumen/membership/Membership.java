@@ -3,6 +3,8 @@ package io.lumen.membership;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.membership.Message.Heartbeat;
+import io.lumen.membership.Message.LeaseGrant;
+import io.lumen.membership.Message.LeaseRequest;
 import io.lumen.membership.Message.Origin;
 import io.lumen.membership.Message.ProbeReport;
 import io.lumen.membership.Message.ProbeRequest;
@@ -31,8 +33,8 @@ import org.slf4j.LoggerFactory;
  * One node's gossip membership and failure detection; docs/internals/failure-detection.md describes
  * both.
  *
- * <p>{@link #start} and {@link #onDatagram} run on the heartbeat thread, which owns all state. The
- * other public methods are thread-safe.
+ * <p>{@link #start}, {@link #onDatagram} and {@link #requestLease} run on the heartbeat thread,
+ * which owns all state. The other public methods are thread-safe.
  *
  * <p>Invariant: a datagram of another cluster changes nothing. A node without a ring adopts one
  * cluster ID (see {@link ClusterSelector}) before it merges anything of that cluster, so it cannot
@@ -154,7 +156,7 @@ public final class Membership {
 
   /**
    * Returns the sender, or null if the datagram was dropped. {@code syncOutbox} gets the answer to
-   * a {@link SyncRequest}.
+   * a {@link SyncRequest} or a {@link LeaseRequest}.
    */
   private @Nullable Peer receiveDatagram(Address source, ByteBuffer buffer, Outbox syncOutbox) {
     Datagram datagram;
@@ -278,6 +280,16 @@ public final class Membership {
    */
   public void startSurvey(Consumer<Survey> callback) {
     scheduler.execute(() -> surveyor.startSurvey(callback));
+  }
+
+  /** Asks these nodes for {@link MembershipListener#onLeaseGranted}, on the heartbeat thread. */
+  public void requestLease(List<Address> addresses, long requestId) {
+    outbox.send(addresses, new LeaseRequest(requestId));
+  }
+
+  /** The same through {@code sender}, which passes the answers to {@link #onSeedDatagram}. */
+  public void requestLease(List<Address> addresses, long requestId, DatagramSender sender) {
+    new Outbox(localNode, sender).send(addresses, new LeaseRequest(requestId));
   }
 
   /** Returns the totals of the latest survey that this node has heard of, whoever ran it. */
@@ -418,12 +430,21 @@ public final class Membership {
       case ProbeReport report -> detector.onProbeReport(sender, report);
       case ReportRequest request -> surveyor.onRequest(sender, request);
       case ReportAnswer answer -> surveyor.onAnswer(sender, answer);
+      case LeaseRequest request -> {
+        // A recovery counts the time for which a lost member has been DOWN.
+        if (!sender.record.isDown()) {
+          syncOutbox.send(record.address(), new LeaseGrant(request.requestId()));
+        }
+      }
+      case LeaseGrant grant ->
+          listener.onLeaseGranted(record.diskId(), datagram.epoch(), grant.requestId());
       case WrongCluster _ -> throw new IllegalStateException("WrongCluster is never admitted");
     }
     boolean isCorrection =
         datagram.message() instanceof Update update && update.origin() == Origin.CORRECTION;
     if (sender.record.supersedes(record) && !isCorrection) {
-      outbox.sendCorrection(record.address(), sender.record);
+      (datagram.message() instanceof LeaseRequest ? syncOutbox : outbox)
+          .sendCorrection(record.address(), sender.record);
     }
     int epoch = datagram.epoch();
     if (epoch > localNode.getState().getEpoch()

@@ -13,6 +13,9 @@ public interface MembershipListener {
    */
   void onNewerEpoch(Address address, int epoch);
 
+  /** A node whose ring has {@code epoch} has answered {@link Membership#requestLease}. */
+  default void onLeaseGranted(long diskId, int epoch, long requestId) {}
+
   /** A survey asks for this node's report. {@code receiver} may be called on any thread. */
   default void onReportRequested(Consumer<NodeReport> receiver) {}
 }

@@ -44,6 +44,12 @@ sealed interface Message {
 
   record ReportAnswer(long surveyId, NodeReport report) implements Message {}
 
+  /** Asks for a {@link LeaseGrant}. It is sent from feature level 5. */
+  record LeaseRequest(long requestId) implements Message {}
+
+  /** Shows that the sender does not hold the requester to be DOWN. */
+  record LeaseGrant(long requestId) implements Message {}
+
   /** Why records were sent. Ordinals are sent: append only. */
   enum Origin {
     /** Recent changes, which the receiver passes on if they are new to it. */

@@ -64,7 +64,7 @@ import io.lumen.topology.Eligibility;
 import io.lumen.topology.FeatureSupport;
 import io.lumen.topology.RingChanger;
 import io.lumen.topology.RingLearner;
-import io.lumen.topology.StartupQuorum;
+import io.lumen.topology.RingLease;
 import io.lumen.topology.SuspectRecords;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -96,6 +96,7 @@ public final class Node implements StatusSource {
   private final Set<PeerSession> sessions = new LinkedHashSet<>();
   private final NodeContext context;
   private final PauseDetector pauseDetector;
+  private final RingLease lease;
   private final VotingState voting;
   private final HealthMonitor health;
   private final Membership membership;
@@ -164,8 +165,9 @@ public final class Node implements StatusSource {
             runId,
             environment.supportedFeatureLevel(),
             membership::getView);
-    pauseDetector = new PauseDetector(scheduler.getNanos());
-    voting = new VotingState(context, pauseDetector);
+    pauseDetector = new PauseDetector(scheduler);
+    lease = new RingLease(membership, environment.heartbeatLoop(), this::sendRequestOverTcp);
+    voting = new VotingState(context, pauseDetector, lease::isHeld);
     var epochFence = new EpochFence(context);
     featureSupport = new FeatureSupport(context);
     versionFence = new VersionFence(context);
@@ -278,8 +280,7 @@ public final class Node implements StatusSource {
     heartbeatLoop.execute(
         () ->
             heartbeatLoop.repeat(
-                ACTIVITY_INTERVAL_NANOS,
-                () -> pauseDetector.recordProcessActivity(heartbeatLoop.getNanos())));
+                ACTIVITY_INTERVAL_NANOS, () -> pauseDetector.recordProcessActivity(heartbeatLoop)));
     clusterMonitor.start();
     scheduler.repeat(config.profile().tickNanos, this::tick);
     scheduler.repeat(PERSIST_INTERVAL_NANOS, this::persistPeerState);
@@ -289,6 +290,7 @@ public final class Node implements StatusSource {
   /** Announces this node. Its ports must be open, or a peer's probe would find it dead. */
   public void startGossip() {
     environment.heartbeatLoop().execute(membership::start);
+    environment.heartbeatLoop().execute(lease::start);
   }
 
   /** Returns the handler for a connection that the peer port has accepted. */
@@ -343,10 +345,14 @@ public final class Node implements StatusSource {
     return router.isIdle();
   }
 
-  /** Called on the heartbeat thread, as are the next two methods. */
+  /** Called on the heartbeat thread, as are the next three methods. */
   private void sendDatagram(Address destination, ByteBuffer datagram) {
     healthChecks.getGossipTunnel().forwardDatagram(destination, datagram);
     environment.datagramSender().send(destination, datagram);
+  }
+
+  private void sendRequestOverTcp(Address destination, ByteBuffer datagram) {
+    healthChecks.getGossipTunnel().sendRequestOverTcp(destination, datagram);
   }
 
   private CopyReport createCopyReport(long peerDiskId) {
@@ -365,8 +371,11 @@ public final class Node implements StatusSource {
     if (lagNanos > PAUSE_NANOS) {
       repair.onGap();
     }
-    if (pauseDetector.takePause(nowNanos)) {
-      repeatStartupCheck();
+    if (pauseDetector.takePause(scheduler)) {
+      lease.revoke();
+      repeatStartupCheck("this node was paused");
+    } else if (voting.isVerified() && !voting.hasLease()) {
+      repeatStartupCheck("this node's lease has expired");
     }
     links.tick(nowNanos);
     verifyDisk();
@@ -384,10 +393,13 @@ public final class Node implements StatusSource {
     }
   }
 
-  /** A recovery may have given up this node and a co-replica, which would still form a quorum. */
-  private void repeatStartupCheck() {
-    voting.setVerified(false);
-    links.closeAll("this node was paused");
+  /**
+   * A recovery may have given up this node and a co-replica, which would still form a quorum. And
+   * either may have resumed from a memory snapshot, without writes that the third home has.
+   */
+  private void repeatStartupCheck(String reason) {
+    voting.reset();
+    links.closeAll(reason);
     startupCheck.discardAnswers();
     catchUp.restart();
     updatePhase();
@@ -429,7 +441,7 @@ public final class Node implements StatusSource {
     } else if (wasVerified
         || self == null
         // A joiner completes no quorum without two old homes, which do wait for a later ring.
-        || (StartupQuorum.isMet(context) && (self.isJoining() || !ringLearner.isRingOutdated()))) {
+        || (voting.hasLease() && (self.isJoining() || !ringLearner.isRingOutdated()))) {
       startupCheck.tryVerify();
     } else {
       startupCheck.discardAnswers();
@@ -442,6 +454,7 @@ public final class Node implements StatusSource {
 
   private void onRingChanged(Ring ring) {
     voting.onRingChanged();
+    lease.onRingChanged(ring, context.getDiskId());
     cutoffs.onRingChanged(ring);
     context.seals.onRingChanged(ring);
     context.copyCounts.onRingChanged(ring, context.getDiskId());
@@ -482,6 +495,10 @@ public final class Node implements StatusSource {
 
   public CutoffReplica getCutoffs() {
     return cutoffs;
+  }
+
+  public PauseDetector getPauseDetector() {
+    return pauseDetector;
   }
 
   public VotingState getVotingState() {
@@ -640,7 +657,13 @@ public final class Node implements StatusSource {
 
     @Override
     public void onViewChanged() {
+      lease.scheduleStep();
       scheduler.execute(links::connectCoReplicas);
+    }
+
+    @Override
+    public void onLeaseGranted(long diskId, int epoch, long requestId) {
+      lease.onGranted(diskId, epoch, requestId);
     }
 
     @Override

@@ -11,7 +11,6 @@ import io.lumen.ring.Ring;
 import io.lumen.status.CatchUpProgress;
 import io.lumen.topology.BlockedRecovery;
 import io.lumen.topology.FeatureSupport;
-import io.lumen.topology.StartupQuorum;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -147,7 +146,8 @@ final class NodeLifecycle {
       case AWAITING_RING -> "waiting for a ring from the seeds, or for 'lumen init'";
       case OUTSIDE_RING -> describeAdmission(joinWaitReason);
       case VERIFYING -> describeVerification();
-      // A long pause revokes the verification, and catch-up begins only after the next one.
+      // A long pause or isolation revokes the verification, and catch-up begins only after the next
+      // one.
       case CATCHING_UP ->
           voting.isVerified() ? describeCopy("waiting to vote") : describeVerification();
       case AWAITING_FINAL_EPOCH -> "waiting for the ring change to become final";
@@ -170,7 +170,7 @@ final class NodeLifecycle {
   }
 
   private String describeVerification() {
-    return StartupQuorum.isMet(context)
+    return voting.hasLease()
         ? "waiting for another home to confirm that this disk is current"
         : "waiting to hear of a majority of the members";
   }

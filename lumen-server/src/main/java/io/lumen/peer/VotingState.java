@@ -5,6 +5,7 @@ import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /**
  * What a node may vote on.
@@ -12,11 +13,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Invariant: the node neither commits nor votes until its disk is <em>verified</em>, which means
  * that its witnesses found no rollback; only {@link #enableCommits} is an exception. An old home of
  * a partition votes only once it has also caught up in this run. A new home votes at once, because
- * the old quorum is still required.
+ * the old quorum is still required. A long pause, or the expiry of the lease on the ring, ends both
+ * the verification and the catch-up, as a restart does.
  */
 public final class VotingState {
   private final NodeContext context;
   private final PauseDetector pauseDetector;
+  private final LongPredicate isLeaseHeldAt;
   private final BitSet caughtUpPartitions = new BitSet(Partitions.COUNT);
 
   /** Indexed by replica set. */
@@ -25,7 +28,10 @@ public final class VotingState {
   private final AtomicLong voteCount = new AtomicLong();
   private boolean isVerified;
 
-  public VotingState(NodeContext context, PauseDetector pauseDetector) {
+  /** {@code isLeaseHeldAt} takes a time of the monotonic clock. */
+  public VotingState(
+      NodeContext context, PauseDetector pauseDetector, LongPredicate isLeaseHeldAt) {
+    this.isLeaseHeldAt = isLeaseHeldAt;
     this.context = context;
     this.pauseDetector = pauseDetector;
   }
@@ -52,6 +58,16 @@ public final class VotingState {
     updateVotingSets();
   }
 
+  /** Returns to the state of a start. */
+  public void reset() {
+    caughtUpPartitions.clear();
+    setVerified(false);
+  }
+
+  public boolean hasLease() {
+    return isLeaseHeldAt.test(context.scheduler.getNanos());
+  }
+
   /** Lets a disk outside the ring erase its files. It is still verified before it votes. */
   public void enableCommits() {
     context.committer.setEnabled(true);
@@ -71,7 +87,9 @@ public final class VotingState {
   public boolean isVoting(ReplicaSet set) {
     // After a pause, the requests in the sockets can run before the tick that ends the
     // verification.
-    return !pauseDetector.checkPause(context.scheduler.getNanos()) && votingSets.get(set.index());
+    return !pauseDetector.checkPause(context.scheduler)
+        && hasLease()
+        && votingSets.get(set.index());
   }
 
   /** As {@link #isVoting}, and counts the vote. Call it before each reply that a quorum may use. */

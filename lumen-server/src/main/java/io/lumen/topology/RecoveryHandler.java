@@ -1,10 +1,13 @@
 package io.lumen.topology;
 
 import io.lumen.allocation.RingChanges;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
@@ -145,13 +148,15 @@ final class RecoveryHandler {
     }
     List<String> awaitedNames = new ArrayList<>(snapshot.getUnreachedNames());
     unanswered.forEach(it -> awaitedNames.add(it.name()));
-    String waitReason = "";
+    String waitReason;
     if (!awaitedNames.isEmpty()) {
       waitReason = "asking %s for records".formatted(String.join(", ", awaitedNames));
     } else if (!requests.isRecoveryRequested(recovery.getEpoch())) {
       waitReason =
           "epoch %d is a recovery; if no command runs, complete it with 'lumen recover --accept-data-loss', or run 'lumen abort-change'"
               .formatted(recovery.getEpoch());
+    } else {
+      waitReason = describeLeaseWait(recovery);
     }
     return new JointPlanner(recovery, snapshot, progress).planEnd(waitReason);
   }
@@ -206,6 +211,37 @@ final class RecoveryHandler {
       proposer.proposeRing(ring, next);
     }
     return "agreeing on epoch " + epoch;
+  }
+
+  /**
+   * Returns an empty string once no member that {@code recovery} gives up can hold a {@link
+   * RingLease}. Such a member may only be cut off. Until the final epoch, the partitions that have
+   * lost their quorum answer no request, so the copy need not wait.
+   */
+  private String describeLeaseWait(Ring recovery) {
+    if (recovery.getFeatureLevel() < Versions.LEVEL_5) {
+      return "";
+    }
+    long delayNanos = RingLease.computeRecoveryDelayNanos(recovery);
+    long remainingNanos = 0;
+    List<Member> holders = new ArrayList<>();
+    for (Member member : recovery.getMembers()) {
+      NodeInfo node = context.directory.getView().find(member.diskId());
+      long downNanos =
+          node != null && node.state() == NodeState.DOWN
+              ? context.scheduler.getNanos() - node.stateSinceNanos()
+              : 0;
+      if (member.transition() == Member.Transition.LOST && downNanos < delayNanos) {
+        holders.add(member);
+        remainingNanos = Math.max(remainingNanos, delayNanos - downNanos);
+      }
+    }
+    return holders.isEmpty()
+        ? ""
+        : "waiting %d s for the leases of %s to expire"
+            .formatted(
+                Math.ceilDiv(remainingNanos, TimeUnit.SECONDS.toNanos(1)),
+                ClusterSnapshot.joinNames(holders));
   }
 
   /** A member that gossip has not shown since the start is SUSPECT, and has no address. */

@@ -20,7 +20,7 @@ public final class SimulatedProcess {
   private final SimulatedHost host;
   private long clockOffsetMillis;
   private final RandomGenerator random;
-  private final long clockOriginNanos;
+  private long clockOriginNanos;
   private final List<SimulatedThread> threads = new ArrayList<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final TrafficCounter sentFrames = new TrafficCounter();
@@ -29,6 +29,7 @@ public final class SimulatedProcess {
   private final TrafficCounter receivedDatagrams = new TrafficCounter();
   private boolean isAlive = true;
   private boolean isPaused;
+  private long pauseStartNanos;
 
   SimulatedProcess(Simulation simulation, SimulatedNetwork network, SimulatedHost host) {
     this.simulation = simulation;
@@ -64,6 +65,16 @@ public final class SimulatedProcess {
   /** Stops all threads, as SIGSTOP does. The kernel still accepts connections and buffers input. */
   public void pause() {
     isPaused = true;
+    pauseStartNanos = simulation.getNanos();
+  }
+
+  /**
+   * As {@link #resume}, after a suspension of the machine or from a memory snapshot: the monotonic
+   * clock continues where the pause began.
+   */
+  public void resumeFromSuspension() {
+    clockOriginNanos -= simulation.getNanos() - pauseStartNanos;
+    resume();
   }
 
   /** Wakes the threads in a random order. */

@@ -27,6 +27,8 @@ class CutoffClockTest {
   void takesTheDailyCutoffOfMetersThatDoNotReportAgain(int wrongClockCount) {
     List<SimulatedNode> homes = List.of(script.c, script.b).subList(0, wrongClockCount);
     homes.forEach(it -> it.setClockOffsetMillis(CLOCK_OFFSET_MILLIS));
+    // A home follows two wrong clocks once it knows them, and a detected step causes handshakes.
+    homes.forEach(it -> it.getNode().getPauseDetector().takePause(it.getContext().scheduler));
     Map<String, String> expected = script.writeKeys(1500, 1, "before");
     script.runFor(2000);
     homes.forEach(it -> it.setClockOffsetMillis(0));

@@ -64,6 +64,10 @@ final class CutoffScript {
   /** Steps all wall clocks to {@code offsetSeconds} after the cut-off's time. */
   void advanceWallClock(long offsetSeconds) {
     cluster.getSimulation().advanceWallClock((time + offsetSeconds) * 1000);
+    // The step stands for time that has passed, so no node may take it for a pause.
+    for (SimulatedNode node : cluster.getRunningNodes()) {
+      node.getNode().getPauseDetector().takePause(node.getContext().scheduler);
+    }
   }
 
   void runPastTime() {

@@ -9,6 +9,7 @@ import io.lumen.client.RecordList;
 import io.lumen.network.Address;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import io.lumen.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,9 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The expected-to-fail tests of the known issues that the simulator can show. Each passes while its
  * bug exists. docs/internals/testing.md describes the convention.
  */
-class OpenBugsTest extends RawRecordFixture {
+class OpenBugsTest extends MemorySnapshotFixture {
   private static final int MAX_SEED = 10;
-  private static final byte[] KEY = createKey(0);
 
   private long seed;
 
@@ -32,36 +32,51 @@ class OpenBugsTest extends RawRecordFixture {
   }
 
   /**
-   * A paused process stands for the snapshot, and a second process with its disk for the execution
-   * that the restore discards. The control restores only the disk.
+   * No clock shows the restore, and node 2 was cut off for less than its lease. The control
+   * restores only the disk.
    */
   @Test
   void memorySnapshotVotesWithOldRecords() {
     assertBugShows(
         isControl -> {
           startSeededCluster(3);
-          SimulatedNode restoredNode = getNode(0);
-          SimulatedNode witness = getNode(1);
           saveRecords(createRecord(1, 1));
           runForSeconds(1);
-          restoredNode.getProcess().pause();
-          isolateNodes(List.of(restoredNode, getNode(2)));
-          SimulatedNode discardedNode = startSecondProcess(restoredNode);
-          client = witness.getGateway();
-          saveRecords(createRecord(2, 1));
-          discardedNode.retire();
+          saveRecordAfterSnapshot();
 
-          witness.getProcess().pause();
-          witness.getProcess().resetConnections();
-          cluster.getNetwork().heal();
-          cluster.getSimulation().schedule(SECONDS.toNanos(1), witness.getProcess()::resume);
+          healDuringWitnessPause(1);
           if (isControl) {
-            restoredNode.kill();
-            restoredNode.start();
+            getNode(0).kill();
+            getNode(0).start();
+            client = getNode(0).getGateway();
           } else {
-            restoredNode.getProcess().resume();
+            getNode(0).getProcess().resume();
           }
-          client = restoredNode.getGateway();
+          return readsSequenceBelow(2);
+        });
+  }
+
+  /** The only witness of a rollback is DOWN. In the control, it runs. */
+  @Test
+  void rolledBackDiskVotesWhileItsWitnessIsDown() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          saveRecords(createRecord(1, 1));
+          getNode(2).powerOff();
+          SimulatedDisk.Snapshot snapshot = getNode(0).getDisk().takeSnapshot();
+          saveRecords(createRecord(2, 1));
+          runForSeconds(1);
+          getNode(0).powerOff();
+          getNode(0).getDisk().restore(snapshot);
+          if (!isControl) {
+            getNode(1).powerOff();
+          }
+
+          getNode(0).start();
+          getNode(2).start();
+          runForSeconds(30);
+          client = getNode(2).getGateway();
           return readsSequenceBelow(2);
         });
   }
@@ -259,42 +274,6 @@ class OpenBugsTest extends RawRecordFixture {
 
   private void startSeededCluster(int nodeCount) {
     startCluster(seed, nodeCount, ClusterSettings.DEFAULT);
-  }
-
-  /** Starts a process with the present disk of {@code node}, and returns once it votes. */
-  private SimulatedNode startSecondProcess(SimulatedNode node) {
-    // The checkers assume one process for each name.
-    cluster.getListeners().clear();
-    var copy =
-        new SimulatedNode(cluster, node.getName(), node.getRack(), cluster.createAddress("copy"));
-    copy.getDisk().restore(node.getDisk().takeSnapshot());
-    cluster
-        .getNetwork()
-        .partition(List.of(copy.getAddress()), List.of(node.getAddress(), getNode(2).getAddress()));
-    copy.start();
-    runForMillis(500);
-    // The process stands for one that never restarted, so it has passed its start-up check.
-    copy.getGateway()
-        .thread()
-        .execute(
-            () -> {
-              copy.getNode().getVotingState().setVerified(true);
-              copy.getContext()
-                  .currentRing
-                  .getOwnSets()
-                  .forEach(copy.getNode().getVotingState()::markCaughtUp);
-            });
-    runForMillis(1000);
-    return copy;
-  }
-
-  private boolean readsSequenceBelow(long minSequence) {
-    var result = callRouter(() -> client.router().readEach(new RecordList().addKey(KEY)));
-    return result.failures().isEmpty() && result.records().getSequence(0) < minSequence;
-  }
-
-  private void runForMillis(long millis) {
-    cluster.getSimulation().runFor(MILLISECONDS.toNanos(millis));
   }
 
   private static RecordList createRecord(long sequence, int valueBytes) {

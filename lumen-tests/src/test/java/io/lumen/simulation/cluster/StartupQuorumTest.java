@@ -3,6 +3,7 @@ package io.lumen.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.network.Address;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,8 +90,10 @@ class StartupQuorumTest extends RingChangeFixture {
   }
 
   @Test
-  void homeVotesIfItsPeerHasMetTheMajority() {
-    List<SimulatedNode> homes = startClusterAndFindHomes().subList(0, 2);
+  void homeVotesBelowLevel5IfItsPeerHasMetTheMajority() {
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 9, Versions.GENERATION_LEVEL);
+    List<SimulatedNode> homes =
+        getRing().getReplicaSet(0).homes().stream().limit(2).map(cluster::getNode).toList();
     cluster.getNodes().stream().filter(it -> !homes.contains(it)).forEach(SimulatedNode::powerOff);
     runForSeconds(60);
 

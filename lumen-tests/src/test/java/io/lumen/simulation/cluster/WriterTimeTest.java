@@ -146,6 +146,9 @@ class WriterTimeTest extends RawRecordFixture {
   void homeWhoseClockIsAheadRefusesWhatTheOthersRefuse() {
     long leadSeconds = TimeUnit.DAYS.toSeconds(365);
     getNode(0).setClockOffsetMillis(1000 * leadSeconds);
+    // The step makes the node repeat its start-up check.
+    runForSeconds(1);
+    assertThat(getNode(0).isVoting()).isTrue();
 
     assertThat(writeThroughGateway(createReading(1000 * (startSeconds + leadSeconds), 0, "a")))
         .containsExactly(OVERLOADED);
