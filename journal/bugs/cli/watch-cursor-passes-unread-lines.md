@@ -7,9 +7,10 @@ Status: fixed.
 **Cause.** A line counted as processed once it was written, and a pipe holds about 900.
 
 **Fix.** `FeedFollower` takes a mark of the consumer's output with each checkpoint, and stores the checkpoint once the mark is reached. For a pipe, that is when its unread bytes (`FIONREAD`) are all later than the mark. A file is synced first.
+A second tester showed the same loss with a socket pair as the output (`watch-cursor-passes-socket-output`), which `SIOCOUTQ` now covers.
 
 **Rejected.** Waiting after each page until the pipe is empty: a dead reader never empties it, and only a write reports that.
 
-**What remains.** A line in the reader's own buffer looks like a processed one, because a pipe carries no acknowledgement. The manual says so. A socket or a terminal as output is not checked.
+**What remains.** A line in the reader's own buffer looks like a processed one, because a pipe carries no acknowledgement. The manual says so.
 
-**Test.** `DashboardIT.cursorDoesNotPassTheLinesInAPipe`.
+**Tests.** `DashboardIT.cursorDoesNotPassTheLinesInAPipe`, `StandardOutputTest`.

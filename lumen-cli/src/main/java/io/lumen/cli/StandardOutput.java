@@ -1,17 +1,28 @@
 package io.lumen.cli;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.io.FileDescriptor;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Prints to standard output, and tells how much of that a failure can no longer lose. */
 final class StandardOutput {
-  private static final Path PATH = Path.of("/proc/self/fd/1");
+  private static final int DESCRIPTOR = 1;
   private static final int FILE_TYPE_MASK = 0xF000;
-  private static final int PIPE_TYPE = 0x1000;
+  private static final int S_IFIFO = 0x1000;
+  private static final int S_IFSOCK = 0xC000;
+  private static final long FIONREAD = 0x541B;
+  private static final long SIOCOUTQ = 0x5411;
 
   private final PrintWriter writer;
 
@@ -35,16 +46,46 @@ final class StandardOutput {
   }
 
   /**
-   * Returns whether the first {@code length} characters have been read from a pipe, or are durable
-   * in a file, which this call syncs.
+   * Returns whether the first {@code length} characters have left a pipe or a socket, or are
+   * durable in a file, which this call syncs.
    */
   boolean confirmDelivery(long length) throws IOException {
-    if (Files.isRegularFile(PATH)) {
+    if (Files.isRegularFile(getPath(DESCRIPTOR))) {
       FileDescriptor.out.sync();
     }
     long laterLength = printedLength - length;
-    // Either end of a pipe reports its unread bytes. Closing the stream would close the output.
-    return ((int) Files.getAttribute(PATH, "unix:mode") & FILE_TYPE_MASK) != PIPE_TYPE
-        || new FileInputStream(FileDescriptor.out).available() <= laterLength;
+    return countQueuedBytes(DESCRIPTOR) <= laterLength;
+  }
+
+  /** Returns at least the bytes that the kernel holds for the reader of a pipe or a socket. */
+  static int countQueuedBytes(int descriptor) throws IOException {
+    return switch ((int) Files.getAttribute(getPath(descriptor), "unix:mode") & FILE_TYPE_MASK) {
+      case S_IFIFO -> queryInteger(descriptor, FIONREAD);
+      case S_IFSOCK -> queryInteger(descriptor, SIOCOUTQ);
+      default -> 0;
+    };
+  }
+
+  private static Path getPath(int descriptor) {
+    return Path.of("/proc/self/fd/" + descriptor);
+  }
+
+  private static int queryInteger(int descriptor, long request) throws IOException {
+    Linker linker = Linker.nativeLinker();
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment value = arena.allocate(JAVA_INT);
+      MethodHandle ioctl =
+          linker.downcallHandle(
+              linker.defaultLookup().findOrThrow("ioctl"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS),
+              Linker.Option.firstVariadicArg(2));
+      if ((int) ioctl.invokeExact(descriptor, request, value) == 0) {
+        return value.get(JAVA_INT, 0);
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call ioctl", e);
+    }
+    throw new IOException(
+        "ioctl failed: descriptor=%d, request=0x%x".formatted(descriptor, request));
   }
 }

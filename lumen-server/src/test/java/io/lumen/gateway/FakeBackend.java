@@ -58,7 +58,12 @@ public final class FakeBackend implements Backend {
   public boolean hasGenerationLevel = true;
 
   /** For tests that reorder writes: the router reports an overtaken write as SAVED. */
-  public boolean isSupersededSaved;
+  public boolean isOvertakenSaved;
+
+  /** The number of the write request that has stored each key's version. */
+  private final Map<String, Integer> requestNumbersByKey = new TreeMap<>();
+
+  private int writeRequestCount;
 
   /** The keys that are neither deleted nor reset. */
   public final Map<String, Reading> readingsByKey = new TreeMap<>();
@@ -105,11 +110,12 @@ public final class FakeBackend implements Backend {
     for (int index = 0; index < records.size(); index++) {
       writerTimes.add(records.getWriterTime(index));
     }
+    int requestNumber = ++writeRequestCount;
     CompletableFuture<Outcome[]> written =
         defer(
             () -> {
               for (int index = 0; index < records.size(); index++) {
-                outcomes[index] = apply(records, index);
+                outcomes[index] = apply(records, index, requestNumber);
               }
               return outcomes;
             });
@@ -178,7 +184,7 @@ public final class FakeBackend implements Backend {
     return partition;
   }
 
-  private Outcome apply(RecordList records, int index) {
+  private Outcome apply(RecordList records, int index, int requestNumber) {
     String key = new String(records.getKey(index), ISO_8859_1);
     KeyVersion version = records.getVersion(index);
     KeyVersion stored = versionsByKey.getOrDefault(key, KeyVersion.NEVER_WRITTEN);
@@ -188,11 +194,14 @@ public final class FakeBackend implements Backend {
     } else if (version.generation() < stored.generation()) {
       return Outcome.STALE_GENERATION;
     } else if (version.compareTo(stored) < 0) {
-      return isSupersededSaved ? Outcome.SAVED : Outcome.SUPERSEDED;
+      return isOvertakenSaved && requestNumbersByKey.getOrDefault(key, 0) > requestNumber
+          ? Outcome.SAVED
+          : Outcome.SUPERSEDED;
     } else if (version.equals(stored)) {
       return Objects.equals(reading, readingsByKey.get(key)) ? Outcome.SAVED : Outcome.CONFLICT;
     }
     versionsByKey.put(key, version);
+    requestNumbersByKey.put(key, requestNumber);
     readingsByKey.compute(key, (_, _) -> reading);
     return Outcome.SAVED;
   }

@@ -69,7 +69,7 @@ class PipelineOrderTest {
     }
 
     var fixture = new RespFixture(Authenticator.OPEN, random.nextBoolean() ? 4 << 20 : 256 << 20);
-    fixture.backend.isSupersededSaved = allowsRaces;
+    fixture.backend.isOvertakenSaved = allowsRaces;
     Client client = fixture.connect();
     List<Runnable> pending = fixture.backend.pendingRequests;
     int maxPieceLength = 1 << random.nextInt(12);
