@@ -118,6 +118,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Earlier figures of large clusters](measurements/fleet-earlier-figures.md): superseded by fleet
 - [The fleet: 300 machines, 1,000 nodes, one billion records](measurements/fleet.md): current
 - [Flow control on real processes](measurements/flow-control-runs.md): current
+- [Import before and after the fixes of its times](measurements/import-with-times.md): current
 - [Independent check of release 0.4.0](measurements/independent-check-0.4.0.md): current
 - [Independent check of the promises](measurements/independent-check.md): current
 - [Checks of the installation and the dashboard](measurements/installation.md): current
@@ -154,19 +155,23 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 - [After a cancelled reset, an import dropped the key's higher row](bugs/backup/cancelled-reset-drops-imported-row.md): superseded by import-of-versions
 - [An import dropped a higher row whose reset time was in the future](bugs/backup/clamped-reset-time-drops-row.md): superseded by import-of-versions
+- [With a column option, an import ignored `lumen_received_at`](bugs/backup/column-options-drop-receive-time.md): fixed
 - [Concatenated exports erased the live readings of keys that were reset twice](bugs/backup/concatenated-exports-erase-live-reading.md): superseded by import-of-versions
 - [A truncated export was accepted beside a spreadsheet export](bugs/backup/concatenated-exports.md): fixed
 - [Concatenated files were imported under other keys](bugs/backup/concatenated-files-change-keys.md): fixed
 - [After a conflict, an old meter's row replaced the stored version](bugs/backup/conflict-admits-old-meter-row.md): superseded by import-of-versions
 - [An import merged distinct meters into one key](bugs/backup/csv-merged-keys.md): fixed
 - [An import stored keys with a leading space or byte order mark](bugs/backup/csv-prefix-changes-key.md): fixed
+- [`export --directory` hid the damage of a log after one start of its node](bugs/backup/directory-export-hides-damage.md): fixed
 - [An import erased a reading if both clusters had been reset for one meter](bugs/backup/duplicate-reset-erases-reading.md): fixed
 - [An export ran out of memory with a small heap](bugs/backup/export-exhausts-small-heap.md): fixed
 - [An export of escaped text ran out of memory with a small heap](bugs/backup/export-of-escaped-text-exhausts-heap.md): fixed
+- [`export --keys` exhausts the heap with large values](bugs/backup/export-of-listed-keys-exhausts-heap.md): open
 - [Exports of commit 8fcc7be were refused](bugs/backup/export-without-receive-times-refused.md): fixed
 - [An export wrote rows that made the import reject it](bugs/backup/export-writes-absent-row.md): fixed
 - [A failback dropped the higher row of a key that 0.2.0 had reset](bugs/backup/failback-drops-row-of-legacy-reset.md): superseded by import-of-versions
 - [A failback undid a reset](bugs/backup/failback-undoes-reset.md): superseded by import-of-versions
+- [One generation from a wrong clock made every backup unrestorable](bugs/backup/future-generation-makes-backup-unrestorable.md): fixed
 - [An imported time in the future blocked its key](bugs/backup/future-time-blocks-key.md): fixed
 - [An import cancelled its own resets](bugs/backup/import-cancels-own-reset.md): superseded by import-of-versions
 - [An import silently dropped the deletion of a new meter's reading](bugs/backup/import-drops-deletion.md): superseded by import-of-versions
@@ -186,11 +191,15 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A file that ended in a repeated hour kept an older reading](bugs/backup/repeated-hour-keeps-older-reading.md): fixed
 - [The restore of 100,000 reset keys failed on an idle cluster](bugs/backup/restore-of-reset-keys-fails.md): superseded by import-of-versions
 - [An import repeated an old reset over a newer reading](bugs/backup/restore-replaces-newer-reading.md): superseded by import-of-versions
+- [`export --keys` accepted rounded keys, and exported nothing](bugs/backup/rounded-key-list-exports-nothing.md): fixed
 - [An export failed over a link of 10 Mbit/s](bugs/backup/slow-link-fails-export.md): fixed
 - [An import failed over a link of 10 Mbit/s](bugs/backup/slow-link-fails-import.md): fixed
+- [A sorted JSON Lines export that was cut at a line end imported with exit code 0](bugs/backup/sorted-json-export-hides-truncation.md): fixed
 - [An import dropped new rows of reset keys in or after a spreadsheet export](bugs/backup/spreadsheet-rows-dropped-for-reset-keys.md): superseded by import-of-versions
 - [A standby that lags past the import of a reset undoes it in a failback](bugs/backup/standby-lags-past-import.md): fixed
 - [An import stored shifted cells if a row's last column was empty](bugs/backup/surplus-cell-misread.md): fixed
+- [A row of an unconverted directory silently won in a concatenated file](bugs/backup/suspect-row-wins-in-concatenated-file.md): fixed
+- [A backfill with `--time-format` replaced the current reading, and blocked its meter](bugs/backup/time-format-backfill-blocks-meter.md): fixed
 - [An export without its receive times undid a reset](bugs/backup/trimmed-export-undoes-reset.md): superseded by import-of-versions
 - [Two exports replace the reading of a meter that is live in a new cluster](bugs/backup/two-exports-block-live-meter.md): superseded by import-of-versions
 - [Exports from before and after a reset left the old meter's reading](bugs/backup/two-exports-undo-reset.md): superseded by import-of-versions
@@ -198,6 +207,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/check-stop
 
+- [`check-stop` approved the stop of a node that stalled during the check](bugs/check-stop/check-stop-approves-stalled-node.md): fixed
 - [With more than three nodes, two refusals of check-stop name each other](bugs/check-stop/check-stop-circular-remedy.md): fixed
 - [check-stop approved a stop although each full home lacked other keys](bugs/check-stop/check-stop-equal-full-homes.md): fixed
 - [check-stop approved a stop although the remaining homes could not reach each other](bugs/check-stop/check-stop-ignores-broken-link.md): fixed
@@ -211,10 +221,13 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/cli
 
 - [An empty data-directory selected the working directory](bugs/cli/empty-data-directory-setting.md): fixed
+- [Two errors do not name their cause](bugs/cli/errors-omit-their-cause.md): open
 - [An argument that is not UTF-8 named another key](bugs/cli/non-utf8-argument.md): fixed
 - [A setting with `${x}` was silently changed](bugs/cli/setting-expands-variables.md): fixed
 - [Commands exited 0 with incomplete output](bugs/cli/silent-output-error.md): fixed
 - [A switch that was given twice was off](bugs/cli/switch-inverts-setting.md): fixed
+- [A mirror named one conflict of many, and `watch` could omit a recovery](bugs/cli/warnings-hide-conflicts-and-recovery.md): fixed
+- [`watch --cursor-file` skipped the lines that a failed consumer left in the pipe](bugs/cli/watch-cursor-passes-unread-lines.md): fixed
 
 ## bugs/client
 
@@ -225,33 +238,62 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A client hung for good after a short lack of heap](bugs/client/dead-io-thread-not-replaced.md): fixed
 - [A failed RecordList.add left a record behind](bugs/client/failed-add-writes-other-key.md): fixed
 - [A large forbidden batch returned outcomes that ask for a retry](bugs/client/forbidden-batch-looks-retryable.md): fixed
+- [`putAll` does not name the record that is too far ahead](bugs/client/future-record-error-lacks-index.md): open
 - [A Java client's concurrent writes overtook each other](bugs/client/java-calls-overtake-each-other.md): fixed
 - [A large Java batch that repeats a key overtook an earlier call](bugs/client/large-batch-overtakes-earlier-call.md): fixed
 - [With a linger of 250 ms, a large read fails on an idle cluster](bugs/client/linger-times-out-large-read.md): fixed
 - [A null argument failed all callers of a client](bugs/client/null-argument-fails-other-calls.md): fixed
+- [`countSilent` and `pollChanges` ignore `withTimeout`](bugs/client/queries-ignore-client-timeout.md): open
 - [A write with a read token returned retryable outcomes under load](bugs/client/read-token-times-out-under-load.md): fixed
+- [A split batch could throw "nothing was sent" after parts were saved](bugs/client/refused-part-hides-saved-parts.md): fixed
 - [The silent list omitted two kinds of key](bugs/client/silent-list-omits-keys.md): fixed
 - [A silent scan that went on after a failure omitted keys](bugs/client/silent-retry-skips-keys.md): fixed
 - [A silent listing exceeded its client's backpressure limit](bugs/client/silent-scan-overloads-own-client.md): fixed
 - [A String key with an unpaired surrogate named another key](bugs/client/surrogate-key-names-other-meter.md): fixed
 - [A very long maxBlock threw under load](bugs/client/unbounded-max-block-throws.md): fixed
+- [On a long round trip, one outage stopped a watch for 45 s](bugs/client/watch-misses-outage-on-long-round-trip.md): fixed
+
+## bugs/core
+
+- [The parallel replay enlarged the table, so a restart made nodes full](bugs/core/parallel-replay-fills-table.md): fixed
 
 ## bugs/cutoffs
 
 - [The cut-off checker excused more than the manual](bugs/cutoffs/checker-was-wider-than-the-manual.md): fixed
 - [The closing trusted a restarted home before it had the others' answers](bugs/cutoffs/closing-trusted-a-restarted-home.md): fixed
+- [One valid batch exhausted the heap of nodes with open cut-offs](bugs/cutoffs/displaced-values-exhaust-heap.md): fixed
+- [An accepted single cut-off failed every daily cut-off before it](bugs/cutoffs/future-cutoff-fails-daily-cutoffs.md): fixed
+- [An imported reading from after a cut-off's time entered that cut-off](bugs/cutoffs/import-bills-later-reading.md): fixed
+- [An import skipped the column `time`, so late readings missed the cut-off](bugs/cutoffs/import-skips-time-column.md): fixed
 - [Late readings imported with `--time-format` missed the open cut-off](bugs/cutoffs/imported-backfill-missed-the-cutoff.md): fixed
 - [A write was acknowledged as `SUPERSEDED`, but no quorum had taken it for the cut-off](bugs/cutoffs/inferred-outcome-missed-the-cutoff.md): fixed
 - [`export --keys` matched no key of some saved spreadsheets](bugs/cutoffs/key-files-from-spreadsheets.md): fixed
 - [The Java client did not split a large read of a cut-off](bugs/cutoffs/large-read-was-not-split.md): fixed
+- [A ring change or an outage in the hour before a daily cut-off lost it](bugs/cutoffs/late-listing-lost-the-daily-cutoff.md): fixed
+- [The documented repair of moved directories erased their cut-offs](bugs/cutoffs/late-move-erases-cutoffs.md): fixed
 - [A late value could replace the saved one in a cut-off after a crash](bugs/cutoffs/late-value-survived-a-crash.md): fixed
+- [An accepted schedule with a long closing delay failed the next day's cut-off](bugs/cutoffs/long-closing-delay-fails-next-cutoff.md): fixed
 - [A cut-off kept the losing value of a version](bugs/cutoffs/losing-value-entered-the-cutoff.md): fixed
 - [One node that was short of memory failed the daily cut-off](bugs/cutoffs/one-short-home-failed-the-daily-cutoff.md): fixed
+- [After a pause of a saturated node, a cut-off had readings from after its time](bugs/cutoffs/paused-phase-backdates-readings.md): fixed
 - [A node that refreshes an open cut-off reports that it does not vote](bugs/cutoffs/refreshing-node-reports-no-vote.md): fixed
 - [A value that got `CONFLICT` entered a cut-off as a late reading](bugs/cutoffs/rejected-value-arrives-late.md): fixed
+- [A removal left too little memory for the cut-offs](bugs/cutoffs/removal-ignored-cutoffs.md): fixed
+- [A late row in a repeated hour missed the open cut-off](bugs/cutoffs/repeated-hour-row-misses-cutoff.md): fixed
 - [A change of the schedule could lose the day's cut-off](bugs/cutoffs/rescheduling-lost-the-daily-cutoff.md): fixed
 - [A batch of deletes or smaller values failed an open cut-off](bugs/cutoffs/shrinking-writes-failed-a-cutoff.md): fixed
+- [One slow clock let later deletes and resets remove readings from a cut-off](bugs/cutoffs/slow-home-backdates-deletes.md): fixed
+- [On a slow link, a lost disk's replacement never copies the closed cut-offs](bugs/cutoffs/slow-link-blocks-replacement.md): open
 - [A cut-off broke a tie without the deciding vote](bugs/cutoffs/tie-lacked-the-deciding-vote.md): fixed
+- [A recovery, or two full homes, failed every partition of a cut-off](bugs/cutoffs/two-homes-failed-every-partition.md): fixed
+
+## bugs/disk
+
+- [A restart or a read made a full node exceed its cgroup for good](bugs/disk/catch-up-exceeds-cgroup.md): fixed
+- [Accepted cut-offs exhausted the heap of small nodes](bugs/disk/kept-cutoffs-exhaust-heap.md): fixed
+- [A cut-off's large commit stopped log cleaning on a full disk](bugs/disk/large-commit-blocks-full-disk.md): fixed
+- [Segments of different sizes deadlocked log cleaning on a full disk](bugs/disk/mixed-segments-block-full-disk.md): fixed
+- [Feed consumers exhausted the heap of a node whose disk stalled](bugs/disk/stalled-disk-feed-exhausts-heap.md): fixed
 
 ## bugs/erasure
 
@@ -269,55 +311,104 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/failure-detection
 
+- [A process that runs for 3 s a minute is never evicted](bugs/failure-detection/brief-wakeups-prevent-eviction.md): open
+- [One congested path evicts a healthy node as `SLOW_DISK`](bugs/failure-detection/congested-path-evicts-healthy-node.md): open
 - [A coordinator with a congested uplink made healthy homes SLOW](bugs/failure-detection/congested-sender-makes-peers-slow.md): fixed
 - [Delayed probes of a coordinator hide a home's slow link](bugs/failure-detection/delayed-probes-hide-slow-home.md): fixed
 - [Two groups stayed `DOWN` to each other after a partition](bugs/failure-detection/gossip-split-never-heals.md): fixed
+- [Time without writes counts toward `SLOW`](bugs/failure-detection/idle-time-makes-node-slow.md): open
+- [An MTU black hole can take longer than 14 s to detect](bugs/failure-detection/mtu-black-hole-found-late.md): open
+- [A node that reaches only its own rack is never evicted](bugs/failure-detection/node-cut-off-from-other-racks-stays.md): open
 - [One broken link got a healthy node evicted](bugs/failure-detection/one-broken-link-evicts-node.md): fixed
+- [Restarting another node restarts a dead node's eviction delay](bugs/failure-detection/other-restart-resets-eviction-delay.md): open
 - [A long outage just after a short one made a node `SLOW`](bugs/failure-detection/outage-after-partition-makes-node-slow.md): fixed
 - [A pause in each burst of writes made a node `SLOW`](bugs/failure-detection/pause-in-each-burst-makes-node-slow.md): fixed
+- [A rack without UDP to the others is `DOWN`, and reports no problem](bugs/failure-detection/rack-without-udp-stays-down.md): open
 - [Recurring pauses made a node `SLOW`](bugs/failure-detection/recurring-pauses-evict-node.md): fixed
+- [Short bursts make healthy nodes `SLOW`](bugs/failure-detection/short-bursts-make-node-slow.md): open
 - [Short stalls hid a slow node](bugs/failure-detection/short-stalls-hide-slow-node.md): fixed
 - [A client behind a slow link hides a slow node](bugs/failure-detection/slow-client-hides-slow-home.md): open
 - [A node with a very slow link became SLOW late, or never](bugs/failure-detection/slow-link-is-not-slow.md): fixed
 - [A starved home stopped being SLOW when it lost its vote](bugs/failure-detection/starved-home-recovers-without-its-vote.md): fixed
 
+## bugs/feed
+
+- [A backward clock step makes a stalled mirror's lag negative](bugs/feed/clock-step-hides-mirror-lag.md): open
+- [Concurrent counts of different feeders hang](bugs/feed/concurrent-counts-never-finish.md): open
+- [A full second site gets no more overwrites or deletes](bugs/feed/full-target-freezes-mirror.md): open
+- [The feed counted the list of a rolled-back run](bugs/feed/list-of-rolled-back-run.md): fixed
+- [After a short stop, a mirror on a limited link never catches up](bugs/feed/mirror-collapses-on-limited-link.md): open
+- [After a retried write, silent counts varied, and meters returned without a reading](bugs/feed/retried-write-makes-silence-flap.md): fixed
+
 ## bugs/gateways
 
 - [Aborted HTTP batches exhausted the heap](bugs/gateways/aborted-batches-exhaust-heap.md): fixed
+- [`:batchPut` ignored `Lumen-Generation`, `Lumen-Time` and a query](bugs/gateways/batch-put-ignores-generation-header.md): fixed
 - [A cluster client could not start while two homes were busy](bugs/gateways/busy-homes-refuse-slot-map.md): fixed
+- [Closed event streams count against the limit of 4 filters for 15 s](bugs/gateways/closed-streams-keep-filter-slots.md): open
+- [Redis cluster clients counted and scanned each key once for each node](bugs/gateways/cluster-clients-multiply-counts.md): fixed
 - [`DBSIZE` answered without a quorum](bugs/gateways/dbsize-without-quorum.md): fixed
 - [A writer's own increasing sequences got `SUPERSEDED`](bugs/gateways/false-superseded-in-pipeline.md): fixed
+- [With two full disks, scans fail through the only ready node](bugs/gateways/full-disks-fail-reads-on-ready-node.md): open
 - [Healthy uploads starved at a full input quota](bugs/gateways/healthy-uploads-starve-at-input-quota.md): fixed
 - [A raw `#` in an HTTP target changed another key](bugs/gateways/http-fragment-truncates-key.md): fixed
 - [HTTP applied a write whose precondition was false](bugs/gateways/http-precondition-ignored.md): fixed
 - [An invalid delete shifted a pipeline's replies](bugs/gateways/invalid-delete-swaps-replies.md): fixed
 - [Jedis pipelines and node-redis threw in a rolling restart](bugs/gateways/jedis-pipeline-fails-rolling-restart.md): open
+- [Behind nginx, `:watchSilent` delivers no events](bugs/gateways/nginx-buffers-silence-events.md): open
 - [A slot map of one node stranded a redis-py client](bugs/gateways/one-node-slot-map-strands-client.md): fixed
 - [A RESP pipeline of 190 KB exhausted the heap](bugs/gateways/pipelined-read-exhausts-heap.md): fixed
 - [A resent delete erased a later reading](bugs/gateways/resent-pipeline-deletes-new-reading.md): fixed
 - [A rounded RESP cursor skipped keys](bugs/gateways/scan-cursor-rounded-skips-keys.md): fixed
 - [A scan waited for the scans of closed connections](bugs/gateways/scan-waits-for-closed-connections.md): fixed
 - [SIGTERM dropped the requests of busy HTTP connections](bugs/gateways/shutdown-drops-http-requests.md): fixed
+- [Slot maps keep naming a node that reaches no other home](bugs/gateways/slot-map-names-cut-off-node.md): open
+- [A node whose clock was behind rejected correct times as invalid](bugs/gateways/slow-clock-gateway-rejects-readings.md): fixed
 - [Uploads fill the input pool and block other batches](bugs/gateways/slow-uploads-block-batch.md): open
 - [Slow uploads fill the input reserve](bugs/gateways/slow-uploads-fill-reserve.md): open
+- [A slower viewer ended the viewers that kept up](bugs/gateways/slow-viewer-ends-fast-viewers.md): fixed
+- [Slow viewers of silence events exhausted a node's heap](bugs/gateways/slow-viewers-crash-node.md): fixed
+- [A client that did not read blocked write batches, and a lone slow reader was evicted](bugs/gateways/stalled-reader-blocks-writes.md): fixed
 - [Three reports about stock cluster clients](bugs/gateways/stock-cluster-clients.md): open
 - [A burst of batches on many connections exhausts the heap](bugs/gateways/upload-burst-exhausts-heap.md): open
 - [A reply that the node deferred got its client disconnected](bugs/gateways/withheld-reply-evicts-client.md): fixed
 - [The write quota did not count HTTP's objects for each record](bugs/gateways/write-chains-exceed-quota.md): fixed
 
+## bugs/history
+
+- [`DBSIZE` was `UNAVAILABLE` when one node paused](bugs/history/dbsize-fails-with-a-quorum.md): fixed
+- [`DBSIZE` omitted saved keys after a partition](bugs/history/dbsize-omits-saved-keys.md): fixed
+- [A write with differing votes waited for a lagging third home](bugs/history/disputed-write-waits-for-lagging-home.md): fixed
+- [`STALE_GENERATION` and `SUPERSEDED` reported a version that one home held](bugs/history/outcome-of-one-home.md): fixed
+- [A pipelined read returned a write that was `SUPERSEDED`](bugs/history/pipelined-read-returns-superseded-write.md): fixed
+- [A pipelined read failed after a reset that had succeeded](bugs/history/read-after-superseded-reset-fails.md): fixed
+- [A silent listing omitted a key because of a write that was never durable](bugs/history/silent-list-trusts-lost-write.md): fixed
+- [Two values of one version were both `SAVED`](bugs/history/two-values-both-saved.md): fixed
+
 ## bugs/kafka
 
 - [After a cancelled reset, the sink dropped that key's backlog](bugs/kafka/cancelled-reset-drops-kafka-backlog.md): superseded by kafka-generations
 - [A graceful broker restart replayed stored records](bugs/kafka/clean-election-replays-stored-records.md): superseded by kafka-leader-epochs
+- [While each record was refused for a few seconds, the sink stored few of them](bugs/kafka/clock-skew-stops-sink.md): fixed
+- [Compaction dropped newer readings and deletions](bugs/kafka/compaction-loses-readings.md): fixed
 - [With group.protocol=consumer, a rebalance killed the task](bugs/kafka/consumer-protocol-rebalance-kills-task.md): fixed
 - [A valid consumer setting failed every sink task](bugs/kafka/consumer-timeout-fails-task.md): fixed
 - [A Kafka replay undid a reset](bugs/kafka/crash-replay-undoes-reset.md): superseded by kafka-generations
 - [A deleted dead letter topic hung the task](bugs/kafka/deleted-dead-letter-topic-hangs-task.md): fixed
+- [One record that waited for the clock kept other meters' readings in Kafka](bugs/kafka/early-record-withholds-others.md): fixed
+- [With Kafka's default retentions, a stopped connector lost expired records silently](bugs/kafka/expired-offsets-hide-expired-records.md): fixed
 - [The Kafka sink committed past expired records](bugs/kafka/expired-records.md): fixed
 - [Records that failed in a transformation, or were only logged, were committed](bugs/kafka/failed-transformation-loses-records.md): fixed
+- [With one fast meter, a task on a newly compacted topic never failed](bugs/kafka/fast-clock-hides-compaction.md): fixed
 - [A dead letter that was written quickly killed the task](bugs/kafka/fast-dead-letter-fails-task.md): fixed
 - [A partition without a leader paused the whole task](bugs/kafka/filtered-leaderless-partition-pauses-task.md): fixed
+- [With full nodes, expired records paused the sink for good](bugs/kafka/full-nodes-hide-expired-records.md): fixed
+- [With full nodes and `lumen.skip.expired`, each expiry rewound the sink to the log's start](bugs/kafka/full-nodes-loop-over-oldest-records.md): fixed
+- [A dead letter with a future timestamp failed the task at every start](bugs/kafka/future-dead-letter-fails-task.md): fixed
+- [With the header `Lumen-Generation`, a new meter's readings were superseded](bugs/kafka/header-case-drops-new-meter.md): fixed
 - [A start without a leader commits an expired offset](bugs/kafka/leaderless-start-commits-expired-offset.md): fixed
+- [On a LogAppendTime topic, a resent old reading replaced the newer one](bugs/kafka/log-append-time-reverts-reading.md): fixed
+- [With the allowed `auto.offset.reset=none`, a new connector failed at every start](bugs/kafka/offset-reset-none-fails-new-connector.md): fixed
 - [An election skips records if the committed offset has no leader epoch](bugs/kafka/offset-without-epoch-skips-records.md): fixed
 - [A pause during an assignment killed the task](bugs/kafka/pause-during-rebalance.md): fixed
 - [A pause during a revocation lost one poll of records](bugs/kafka/pause-during-revocation-loses-records.md): fixed
@@ -329,17 +420,30 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [On full nodes, a few new meters stopped the sink for all meters](bugs/kafka/refused-new-keys-block-overwrites.md): fixed
 - [The sink never read refused records again while writes were slow](bugs/kafka/refused-records-never-replayed.md): fixed
 - [A replay from before a reset failed the sink task](bugs/kafka/replay-before-reset-fails-task.md): superseded by kafka-generations
+- [A replay stored a rejected record, which blocked its meter](bugs/kafka/replay-stores-rejected-generation.md): fixed
 - [On full nodes, one reset key stopped the sink's overwrites](bugs/kafka/reset-key-blocks-full-sink.md): fixed
 - [On Connect 3, a converter's retriable error dropped records](bugs/kafka/retriable-converter-error-loses-records.md): fixed
 - [After two unclean leader elections, the sink skips records](bugs/kafka/second-election-skips-records.md): fixed
 - [The sink dropped a higher sequence of a reset key](bugs/kafka/sink-drops-newer-reading-of-reset-key.md): superseded by kafka-generations
+- [The sink stored an ISO time of January 1970 as a date up to today](bugs/kafka/sink-multiplies-early-times.md): fixed
 - [A slowly restarted task had no JMX bean](bugs/kafka/slow-restart-loses-metrics.md): fixed
+- [After a slow commit, a stop moved an offset back, and every task failed as "expired"](bugs/kafka/stale-commit-fails-task.md): fixed
+- [A stopping task committed another task's partition beyond unsaved records](bugs/kafka/stale-commit-skips-records.md): fixed
+- [After a rebalance had moved a partition, a graceful stop committed nothing](bugs/kafka/stop-omits-final-commit.md): fixed
 - [The sink failed at its first string key or value](bugs/kafka/string-converter-fails-task.md): fixed
 - [On full nodes, overwrites that time out can stay in Kafka](bugs/kafka/timed-out-overwrites-wait-for-room.md): fixed
 - [After a log truncation, a restarted sink skipped records](bugs/kafka/truncated-log-skips-records.md): fixed
 - [A task that failed right after a log truncation committed unstored records](bugs/kafka/truncation-then-failure-skips-records.md): fixed
 - [Consumer defaults of the worker lost records](bugs/kafka/unchecked-consumer-settings-lose-records.md): fixed
+- [Records that expired after an unclean election were skipped silently](bugs/kafka/unclean-election-hides-expired-records.md): fixed
+- [A connector that started during an outage committed past expired records](bugs/kafka/unconnected-task-misses-expiry.md): fixed
 - [An unreachable leader blocked the task in every commit](bugs/kafka/unreachable-leader-throttles-task.md): fixed
+- [An offset of 0.4.0 can fail the upgraded task with a false report of lost readings](bugs/kafka/upgrade-reports-aborted-as-lost.md): open
+
+## bugs/manual
+
+- [The remedy of an alert cancelled a daily cut-off, and no alert covered a missing one](bugs/manual/alert-remedy-cancels-daily-cutoff.md): fixed
+- [Five errors of the manual](bugs/manual/resp-examples-fail-in-order.md): fixed
 
 ## bugs/overload
 
@@ -357,7 +461,9 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Duplicates of a refused write are answered late](bugs/overload/refused-duplicates-wait-for-deadline.md): fixed
 - [A burst with many readings for each key gets needless errors](bugs/overload/repeated-keys-overload-burst.md): fixed
 - [RESP batches at any node collapse on 300 one-core machines](bugs/overload/resp-batches-on-300-nodes.md): open
+- [Read reservations limited a gateway to 1,100 keys in flight](bugs/overload/resp-read-reservation-collapse.md): fixed
 - [A sender stayed with a slow coordinator, and refused writes that had two healthy homes](bugs/overload/slow-coordinator-keeps-traffic.md): fixed
+- [Beside a dead home, goodput is 70% of a slow disk's capacity](bugs/overload/slow-disk-beside-dead-home-loses-goodput.md): open
 - [A slow rack uplink failed requests whose keys have two healthy homes](bugs/overload/slow-rack-uplink-fails-requests.md): fixed
 - [One slow replica set blocked a client's writes to the others](bugs/overload/slow-set-blocks-producer.md): open
 - [Bursts of errors that were never traced](bugs/overload/untraced-error-bursts.md): current
@@ -373,10 +479,11 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [An outdated copy kept the partitions that its origin had dropped and regained](bugs/recovery/copy-keeps-regained-partitions.md): fixed
 - [A copy of a directory that had stored its own replacement keeps its records](bugs/recovery/copy-of-resumed-directory-keeps-records.md): fixed
 - [A given-up directory without a readable ring replaced later writes](bugs/recovery/damaged-given-up-disk-rejoins.md): fixed
+- [A reading returned after a delete without a version, following a recovery](bugs/recovery/delete-misses-lost-reading.md): fixed
 - [The proposal of a failed `recover` gave up two homes in a later outage](bugs/recovery/failed-recover-runs-in-later-outage.md): fixed
 - [A dead member blocked a forced recovery](bugs/recovery/forced-recovery-blocked-by-dead-member.md): fixed
 - [A disk that a recovery of release 0.2.0 had given up rejoined after the upgrade](bugs/recovery/given-up-disk-rejoins-after-upgrade.md): fixed
-- [Returning machines that reached only each other served their old ring](bugs/recovery/isolated-minority-serves-old-ring.md): open
+- [Returning machines that reached only each other served their old ring](bugs/recovery/isolated-minority-serves-old-ring.md): fixed
 - [Machines that a recovery had given up served their old ring behind a TCP block](bugs/recovery/minority-with-gossip-serves-old-ring.md): fixed
 - [A replacement that ran 0.2.0 stalled a recovery](bugs/recovery/old-replacement-stalls-recovery.md): superseded by version-fence
 - [`recover` waited for a member that it did not name](bugs/recovery/recover-blocked-by-hung-member.md): fixed
@@ -431,12 +538,21 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A tester's five reads of a losing value](bugs/replication/reads-of-a-losing-value.md): current
 - [A rejoining node's rejected value replaced the one on all three homes](bugs/replication/rejoin-replaces-saved-value.md): superseded by majority-value
 - [Repair of large values stayed at 57 KB/s](bugs/replication/repair-exceeds-ten-minutes.md): fixed
+- [Recurring events kept repair from converging](bugs/replication/repair-starves-under-short-pauses.md): fixed
+- [A timed-out value replaces the `SAVED` one while a holder is `DOWN`](bugs/replication/saved-value-replaced-while-home-is-down.md): open
 - [A catch-up with slow steps took more than 10 minutes](bugs/replication/slow-catch-up-exceeds-ten-minutes.md): fixed
 - [A restarted home caught up from a slow home beside a healthy one](bugs/replication/slow-first-source-delays-catch-up.md): fixed
+- [Repair of large overwrites took over 10 minutes on a long round trip](bugs/replication/slow-steps-miss-convergence-limit.md): fixed
 - [`verify` listed equal readings with a writer's time as different](bugs/replication/verify-lists-equal-timed-readings.md): fixed
+
+## bugs/reports
+
+- [A corrected clock kept blocking cut-offs](bugs/reports/corrected-clock-blocks-cutoffs.md): fixed
 
 ## bugs/restart
 
+- [A failed upgrade of the last node ends the rollback of all others](bugs/restart/failed-last-upgrade-blocks-rollback.md): open
+- [Two late handshakes closed both connections, and a write was refused](bugs/restart/late-handshakes-close-both-connections.md): fixed
 - [A delete ruled out the late `--moved` of two copied homes](bugs/restart/late-move-fails-after-delete.md): fixed
 - [One delete defeated a late `--moved` beside a dead home](bugs/restart/late-move-fails-beside-dead-home.md): fixed
 - [A snapshot with memory resumed as the same run, and no witness objected](bugs/restart/memory-snapshot-keeps-run-id.md): open
@@ -449,10 +565,17 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A restart beside a home that sends but does not receive left their keys unavailable](bugs/restart/restart-beside-one-way-partition.md): open
 - [After a restart of all nodes, the others wait 15 s for a disk that has been replaced](bugs/restart/restart-waits-for-replaced-disk.md): open
 - [A rolled-back node voted past a paused witness that it had never heard of](bugs/restart/rollback-votes-past-paused-witness.md): fixed
+- [A rolled-back disk votes while all its witnesses are DOWN](bugs/restart/rollback-with-all-witnesses-down.md): open
 - [A rolled-back node voted past a witness that was starting too](bugs/restart/rolled-back-node-passes-restarted-witness.md): fixed
 - [A rolled-back node voted past a witness behind a broken link](bugs/restart/rolled-back-node-votes.md): fixed
+- [A second pull made a catch-up's progress jump](bugs/restart/second-pull-inflates-progress.md): fixed
 - [A started snapshot made the intact node give up its disk](bugs/restart/snapshot-discredits-intact-node.md): fixed
 - [A stopping node logs a stack trace for a connection that it has just accepted](bugs/restart/stopping-node-logs-a-rejected-connection.md): fixed
+- [A suspended machine detected no pause](bugs/restart/suspended-machine-detects-no-pause.md): fixed
+
+## bugs/review
+
+- [With many value sizes, the table's resident memory was twice its counted size](bugs/review/partial-pages-exceed-memory-limit.md): fixed
 
 ## bugs/reviews
 
@@ -466,12 +589,15 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Leads of the storage and disk testers](bugs/reviews/leads-storage.md): current
 - [A tester's leads on load and failure detection](bugs/reviews/leads-stress.md): current
 - [Review of changes to fault tests](bugs/reviews/test-changes.md): current
+- [Faults of 0.4.0 that were seen once, or only by reading](bugs/reviews/unreproduced-faults-of-0.4.0.md): open
 - [Tests and promises that were weakened before 0.2.0](bugs/reviews/weakened-tests.md): current
 
 ## bugs/ring
 
+- [An aborted eviction quadruples the rejoin delay](bugs/ring/aborted-eviction-lengthens-rejoin.md): open
 - [An aborted removal delayed that node's eviction by an hour](bugs/ring/aborted-removal-blocks-eviction.md): fixed
 - [A replacement that could not begin prevented the eviction](bugs/ring/blocked-replacement-prevents-eviction.md): fixed
+- [One `BUSY` node blocks the eviction of a dead node in its rack](bugs/ring/busy-receiver-blocks-eviction.md): open
 - [`cluster start` added a removed node again](bugs/ring/cluster-start-readds-removed-node.md): fixed
 - [A node in a crash loop was never evicted](bugs/ring/crash-loop-prevents-eviction.md): fixed
 - [Writes failed for 2 s if a member and a joiner crashed as a join began](bugs/ring/crashes-at-start-of-join.md): fixed
@@ -484,6 +610,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Ring commands timed out if their first seed was cut off](bugs/ring/isolated-first-seed.md): fixed
 - [Commands reported success through an isolated seed](bugs/ring/isolated-seed-reports-success.md): fixed
 - [A join became final onto dead joiners](bugs/ring/join-completes-with-dead-homes.md): fixed
+- [A node that is stopped for maintenance blocks evictions in its rack](bugs/ring/maintenance-blocks-other-eviction.md): open
 - [`maintenance --end` left an interrupted `--for` pending](bugs/ring/maintenance-end-keeps-request.md): fixed
 - [init created a ring that its 0.2.0 members could not join](bugs/ring/mixed-init-excludes-old-nodes.md): superseded by version-fence
 - [A new node joined the cluster whose dead member had its address](bugs/ring/new-node-joins-wrong-cluster.md): fixed
@@ -504,35 +631,53 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 - [Five of 2,000 new seeds failed availability or liveness](bugs/routing/five-of-2000-seeds-fail.md): fixed
 - [An idle router refused new keys for homes that were no longer full](bugs/routing/idle-router-remembers-full-homes.md): fixed
+- [New TLS clients stay on one slow home, and fail beside two idle ones](bugs/routing/new-tls-clients-stay-on-slow-home.md): open
 - [Requests waited for a home that was known to be unresponsive](bugs/routing/requests-wait-for-an-unresponsive-home.md): fixed
 - [A Java scan failed unless the client reached two homes](bugs/routing/scan-needs-links-to-two-homes.md): fixed
 - [The send interval starved one queue of a replica set](bugs/routing/send-interval-starves-a-queue.md): fixed
 - [A sender waited until its deadline for a relay that received nothing](bugs/routing/sender-waits-for-a-half-reachable-relay.md): fixed
+- [On long paths, two nodes close each other's connections for minutes](bugs/routing/simultaneous-connect-livelock.md): open
+- [Senders keep a CPU-bound coordinator or relay, which sets their p99](bugs/routing/slow-node-keeps-coordinating.md): open
 
 ## bugs/security
 
 - [Five gaps in the audit log and the role tokens](bugs/security/audit-gaps.md): fixed
+- [Bursts can keep entries out of the audit log](bugs/security/audit-log-can-be-evaded.md): open
 - [A client kept a deleted token after it was revoked](bugs/security/client-keeps-deleted-admin-token.md): fixed
+- [`export --keys` leaves no entry in the audit log](bugs/security/export-of-listed-keys-not-audited.md): open
+- [Unauthenticated TLS handshakes can occupy a core](bugs/security/handshakes-occupy-a-core.md): open
 - [INFO had no redis_version](bugs/security/info-lacks-redis-version.md): fixed
 - [A certificate renewal made a revoked token valid again](bugs/security/issue-restores-revoked-token.md): fixed
 - [A certificate named one authority and was signed by another](bugs/security/issue-signs-with-wrong-authority.md): fixed
+- [A node on a full XFS volume cannot start without its audit log](bugs/security/missing-audit-log-blocks-full-start.md): open
 - [A missing node.crt was reported as "File does not contain valid certificates"](bugs/security/missing-certificate-names-no-cause.md): fixed
 - [A missing token file lowered a client's role](bugs/security/missing-token-file-downgrades-role.md): fixed
+- [A write that erases a reading by its generation is not audited](bugs/security/raised-generation-not-audited.md): open
 - [SIGHUP ended a node that had just been started](bugs/security/reload-during-start-kills-node.md): fixed
+- [A renewal without `--host` silently drops the hosts of a certificate](bugs/security/renewed-certificate-loses-hosts.md): open
+- [A revoked token completed an HTTP write](bugs/security/revoked-token-completes-http-write.md): fixed
 - [Requests failed when all nodes deleted the old cluster secret together](bugs/security/secret-rotation-fails-requests.md): fixed
 - [A mistyped token raised a cluster notice that advised SIGHUP](bugs/security/typo-raises-token-rejected.md): fixed
 - [A rolling restart onto an untrusted certificate passed every check](bugs/security/untrusted-certificate-looks-healthy.md): fixed
+- [Without the shared admin token, an empty node waits 30 s and starts cold](bugs/security/warm-up-needs-shared-admin-token.md): open
 - [A token file of zeros was a valid token](bugs/security/zeroed-token-file-is-valid.md): fixed
 
 ## bugs/status
 
 - [A copy showed no progress until a whole replica set was complete](bugs/status/copy-progress-by-replica-sets.md): fixed
+- [Damage that a start finds raises no alert](bugs/status/damage-at-start-raises-no-alert.md): open
 - [`DBSIZE` was a third too low while all homes were full](bugs/status/dbsize-counts-smallest-full-home.md): fixed
 - [A node that reached no peer stayed ready](bugs/status/isolated-node-stays-ready.md): fixed
+- [Ordinary late packets raise two alerts](bugs/status/late-packets-raise-alerts.md): open
+- [A reading of a year ago looked seconds old on the status page](bugs/status/lookup-omits-the-year.md): fixed
 - [/metrics counted healthy partitions after two racks had failed](bugs/status/metrics-healthy-after-two-racks-fail.md): fixed
 - [Metrics counted no unavailable partition beside a cut link](bugs/status/metrics-ignore-cut-link.md): fixed
 - [The status page's colors, notices and errors misled](bugs/status/misleading-page-states.md): fixed
+- [The status page showed an old silent count during an outage](bugs/status/silent-count-hides-outage.md): fixed
+- [The status called partitions healthy while one home received nothing](bugs/status/status-hides-cut-off-home.md): fixed
+- [Six faults of the status page](bugs/status/status-page-misleads.md): open
 - [The status page made twelve false statements](bugs/status/status-page.md): fixed
+- [With a round trip above 600 ms, a healthy cluster reported an outage](bugs/status/survey-timeout-reports-outage.md): fixed
 - [With every node dead, no critical alert fired](bugs/status/total-outage-no-critical-alert.md): fixed
 - [A home that both co-replicas cannot reach made those two not ready](bugs/status/unreachable-home-makes-healthy-homes-unready.md): fixed
 - [The status page and HTTP rejected valid tokens](bugs/status/valid-token-fails-status-page.md): fixed
@@ -556,6 +701,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A node on a reflink copy exited once XFS was full](bugs/storage/reflink-copy-crash-loop.md): fixed
 - [The original of a reflink copy exited once XFS was full](bugs/storage/reflink-original-crash-loop.md): open
 - [A restart exceeded the memory limit](bugs/storage/restart-exceeds-memory-limit.md): fixed
+- [A bad sector beyond the log's end passes `verify`, and then prevents every start](bugs/storage/scrub-skips-blocks-that-a-start-reads.md): open
 - [A damaged segment was recycled as it was](bugs/storage/scrubbed-segment-recycled.md): fixed
 - [A sparse copy whose holes did not fit voted, and then exited at every start](bugs/storage/sparse-copy-crash-loop.md): fixed
 - [A sparse copy of a data directory lost its preallocation](bugs/storage/sparse-move-loses-preallocation.md): fixed
@@ -573,6 +719,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A write that waited in a node undid a reset](bugs/versions/closed-connection-undoes-reset.md): superseded by versions
 - [Two homes with equal ballots kept a key sealed](bugs/versions/equal-ballots-keep-key-sealed.md): fixed
 - [A new meter's Kafka record got a false `CONFLICT`](bugs/versions/false-conflict-after-reset.md): superseded by versions
+- [One node with a fast clock erased a reading, and blocked its meter](bugs/versions/fast-clock-home-blocks-meter.md): fixed
 - [A reset timed out with one home paused](bugs/versions/first-reset-waits-for-paused-home.md): superseded by versions
 - [A home whose clock was two days behind refused every swap, and counted as healthy](bugs/versions/home-with-a-slow-clock-refuses-swaps.md): fixed
 - [A record late in a large Java batch undid a reset](bugs/versions/large-batch-undoes-reset.md): superseded by versions
@@ -595,6 +742,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A write that met a seal lost its age, and undid the reset](bugs/versions/seal-clears-write-age.md): superseded by versions
 - [A sealed key failed the reads of other keys](bugs/versions/sealed-key-fails-other-reads.md): fixed
 - [A write in a briefly paused node undid a reset](bugs/versions/short-pause-undoes-reset.md): superseded by versions
+- [A home with a slow clock refused every time after a restart beside a dead home](bugs/versions/slow-clock-home-refuses-beside-dead-home.md): fixed
 - [The first write after a reset was stored, but answered `SUPERSEDED`](bugs/versions/superseded-after-reset.md): superseded by versions
 - [A RESP client with no backlog got TIMEOUT after a reset](bugs/versions/synchronous-client-times-out-after-reset.md): fixed
 - [A reset that timed out erased later readings](bugs/versions/timed-out-reset-erases-saved-writes.md): superseded by versions

@@ -1,6 +1,6 @@
 # A snapshot with memory resumed as the same run, and no witness objected
 
-Status: narrowed again after 0.4.0; see the last section. What remains is open.
+Status: open. It was narrowed again after 0.4.0; see the last section.
 
 **Found by** an independent disk tester (a model). It was found by reading, and has not been shown on real processes: the tester's
 checkpoint tool did not start, and no virtual machines were available.
