@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** Each handler refused unused input by itself, and `putBatch` called none of the three checks.
 
 **Fix.** A `Route` lists the `Lumen-` headers that it reads. `Route.handleRequest` precedes every handler, and refuses any other such header, and the query of a write. The handlers' own checks are deleted.
-A RESP read of several keys is refused if the word `CUTOFF` precedes a number.
+A RESP read of several keys is refused if the word `CUTOFF` precedes a number or a date.
 
 **Wrong guess.** The first version also refused `Lumen-Sequence` on a read. `AuditIT` sends it with every request, as a real client may, and nobody gains from that refusal. Reads accept the two version headers.
 

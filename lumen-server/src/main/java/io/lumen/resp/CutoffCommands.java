@@ -30,7 +30,7 @@ final class CutoffCommands {
     for (int index = 0; !command.isWrite() && index < arguments.getCount() - 1; index++) {
       if (arguments.getLength(index) == OPTION.length()
           && arguments.getKeyword(index).equals(OPTION)
-          && arguments.getKeyword(index + 1).matches("\\d+")) {
+          && arguments.getKeyword(index + 1).matches("\\d+|\\d{4}-\\d\\d-\\d\\d.*")) {
         throw new IllegalArgumentException(
             "this command takes only keys; send METER.GET key CUTOFF time for each key");
       }

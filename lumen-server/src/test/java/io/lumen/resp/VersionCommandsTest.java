@@ -154,6 +154,7 @@ class VersionCommandsTest {
 
     assertThat(client.call("METER.MGET", "k", "CUTOFF", "1700000000")).startsWith("-ERR");
     assertThat(client.call("MGET", "cutoff", "1700000000", "k")).startsWith("-ERR");
+    assertThat(client.call("MGET", "k", "CUTOFF", "2027-01-10T00:00Z")).startsWith("-ERR");
     assertThat(client.call("MGET", "cutoff", "k")).isEqualTo("*2\r\n$-1\r\n$4\r\nlive\r\n");
   }
 }
