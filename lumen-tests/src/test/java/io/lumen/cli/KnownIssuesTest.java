@@ -36,6 +36,15 @@ class KnownIssuesTest {
   }
 
   @Test
+  void namesExactlyTheScriptsOfOpenBugs() throws IOException {
+    Pattern scriptName = Pattern.compile("open-bugs/([\\w-]+\\.py)");
+
+    assertThat(scriptName.matcher(Files.readString(PAGE)).results())
+        .map(match -> match.group(1))
+        .containsOnly(Path.of("open-bugs").toFile().list((_, name) -> name.endsWith(".py")));
+  }
+
+  @Test
   void namedTestMethodsExist() throws IOException {
     List<Path> sources = new ArrayList<>();
     try (var modules = Files.newDirectoryStream(CHECKOUT, "lumen-*")) {
