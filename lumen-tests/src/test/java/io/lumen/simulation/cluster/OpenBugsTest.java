@@ -9,8 +9,8 @@ import io.lumen.client.RecordList;
 import io.lumen.network.Address;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import io.lumen.simulation.OpenBugs;
 import io.lumen.simulation.SimulatedDisk;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * bug exists. docs/internals/testing.md describes the convention.
  */
 class OpenBugsTest extends MemorySnapshotFixture {
-  private static final int MAX_SEED = 10;
 
   private long seed;
 
@@ -253,23 +252,11 @@ class OpenBugsTest extends MemorySnapshotFixture {
 
   /** Requires a seed that shows the bug with the trigger, and not without it. */
   private void assertBugShows(Scenario scenario) {
-    List<Long> failedControlSeeds = new ArrayList<>();
-    for (seed = 1; seed <= MAX_SEED; seed++) {
-      if (scenario.reproduceBug(false)) {
-        if (!scenario.reproduceBug(true)) {
-          return;
-        }
-        failedControlSeeds.add(seed);
-      }
-    }
-    assertThat(failedControlSeeds).as("seeds that show the bug without its trigger").isEmpty();
-    throw new AssertionError(
-        """
-        The bug no longer shows with seeds 1 to %d. If it is fixed, turn this case into a \
-        regression test, and remove its entry from docs/known-issues.md. Otherwise adapt \
-        the trigger.\
-        """
-            .formatted(MAX_SEED));
+    OpenBugs.assertBugShows(
+        (scenarioSeed, isControl) -> {
+          seed = scenarioSeed;
+          return scenario.reproduceBug(isControl);
+        });
   }
 
   private void startSeededCluster(int nodeCount) {

@@ -149,12 +149,15 @@ class OpenRingBugsTest extends RawRecordFixture {
         });
   }
 
-  /** A slot map names each home that its node does not suspect. */
+  /** Only TCP is blocked, in the control UDP too. A slot map names each unsuspected home. */
   @Test
   void slotMapNamesCutOffNode() {
     assertBugShows(
         (seed, isControl) -> {
-          cutOffLastNode(seed, isControl);
+          cutOffLastNode(seed, false);
+          if (!isControl) {
+            cluster.getNetwork().restrictPartitionsToTcp();
+          }
           runForSeconds(45);
           var directory = getNode(2).getGateway().router().getEnvironment().directory();
           return !directory.isSuspected(getNode(5).getDiskId());
@@ -163,7 +166,7 @@ class OpenRingBugsTest extends RawRecordFixture {
 
   /** In the control, datagrams are dropped inside that rack too. */
   @Test
-  void rackWithoutUdpStaysDown() {
+  void rackWithoutUdpReportsNoProblem() {
     assertBugShows(
         (seed, isControl) -> {
           startCluster(seed, 6, SETTINGS);
@@ -176,7 +179,8 @@ class OpenRingBugsTest extends RawRecordFixture {
                           ? rack.contains(source) || rack.contains(destination)
                           : rack.contains(source) != rack.contains(destination));
           runForSeconds(80);
-          return getState(getNode(5)) == NodeState.DOWN;
+          var problems = getNode(5).getNode().getMembership().getLocalProblems().getProblems();
+          return getState(getNode(5)) != NodeState.ALIVE && !problems.contains(Problem.UDP_BLOCKED);
         });
   }
 
