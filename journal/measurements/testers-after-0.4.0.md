@@ -1,0 +1,54 @@
+# Independent testers of 0.4.0 and of its first fixes
+
+Status: current.
+
+Each tester is a model. Each worked for 20 to 45 minutes on three or four shared CPUs, on unchanged processes, and saw no developer's log. Each find has its own entry under `bugs/`.
+
+| Part | Build | Finds | What held |
+|---|---|---|---|
+| Core | 0.4.0 | 4 | 1.2 M checked writes on 3 to 52 nodes, with clock steps, delays, relay failures and ring changes in three racks |
+| Clients and connectors | 0.4.0 | 8 | The sink on full nodes through 11 faults; the sink, the mirror and the Java client at round trips of up to 300 to 700 ms |
+| Operator's tools | 0.4.0 | 13 | 21 cut-offs under log damage and rollbacks; 5 interrupted recoveries |
+| The sink's fixes | 1a61cf43 | 4, all new | An upgrade on Kafka 3.6.0; 198,130 keys through unclean elections |
+| Gateways, outcomes, repair | 03174393 | 5, of which 4 new | 1.36 M events with 21 faults, with only the known `DBSIZE` bug; pipelines of mixed sizes, also beside nodes of 0.4.0; convergence in 281 s and erasure in 305 s under link resets |
+| Cut-offs, clocks, import | 98e510b2 | 8, of which 4 new | A rolling upgrade over four days; a table at 98% of the limit |
+
+The fixes of the testers' finds in the later rows have had no tester of their own.
+
+## Reviews of changed tests and adapted scripts
+
+They were by reading, by a tester who had not written them. All were as strict, or stricter, except:
+
+| Item | Verdict | Since then |
+|---|---|---|
+| `PipelineOrderTest.readsEqualSequential...` | It no longer met `SUPERSEDED`. | The fake backend now reports only an overtaken write as `SAVED`. |
+| `ResourceLimitsTest.stopsReadingFrom...` | Slightly weaker, and justified | |
+| `WriteChainModel` | Stricter, but durability holds partly by construction. | |
+| The script `silent-list-trusts-lost-write` | Acceptable; it hides that `METER.SILENTCOUNT` took over 12 s to time out. | |
+| The script `alert-remedy-cancels-daily-cutoff` | Valid; it no longer covers a retried cut-off. | |
+| `CutoffTest.takesADailyCutoffUnless...`, `MirrorTarget` | Valid; the first asserts no early warning, and the second cannot show refusals after a clock step. | |
+| The sink's limit "the log starts at the committed offset" | It holds. | |
+| The sink's limit "an earlier compaction" | Not proved | It is listed as an open bug. |
+
+## Leads that nobody has reproduced
+
+**Could lose data or answer wrongly:**
+- After an outage of all nodes beyond a cut-off's closing time, it closes at once, before Kafka delivers the backlog. After a failover, the first site closes its cut-off from the feed, which skips versions.
+- A home that abstains at a listing, with a clock over 36 hours ahead, stays out after the correction. One lost disk then fails the cut-off.
+- `verify`, `check-stop` and `remove` do not look at the copies of closed cut-offs. A directory that missed a recovery drops its closed ones.
+- `FutureTimeRepair.adoptEarlierTimes` compares only versions. In racks of two, one fast node in each of two racks moves the third rack's arrival stamps.
+- `--time-format` takes a 13-digit counter for Unix milliseconds.
+- A `Lumen-Time` trailer of a chunked `PUT`, and the header `Lumen_Generation`, are ignored.
+- With a producer's clock two days behind, the sink rejects a correct generation. A dead letter with a timestamp of 1970 expires at once.
+- A resumed pull covers no missed delete, so links that keep failing can delay an erasure on a node with few writes.
+
+**Availability:**
+- `RingFetcher` (5 s), `EpochConfirmation` (800 ms), `Locator` (1 s) and a new TLS client's timeout do not allow the documented one-way delay of 500 ms. With a round trip above 40 ms, catch-ups and copies run at their minimum rate.
+- One timed-out key beside two full homes makes the feed repeat every key in each round.
+- A closing that waits for a stopped home delays all later ones, whose open spaces the capacity formula omits. A cluster of 0.4.0 with more kept cut-offs than the heap quota allows may fail each new one.
+- A truncated read gets a second deadline of 5 s, and a connection's whole reads run one at a time.
+- `export --cutoff --keys` of a partly failed cut-off writes nothing.
+- `maintenance --for` and a mirror depend on one machine's clock. One rejecting node can fail the sink's task.
+- A space's ID overflows after epoch 715 M, and a forced recovery adds up to 33 M.
+
+**Not tried:** relays on nodes or with TLS, `recover` on delayed links, slow disks and real power cuts beside cut-offs, token revocation on the new build, Java clients of 0.4.0 in a mixed cluster, and Kafka's cooperative assignor with the new sink.
