@@ -146,6 +146,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The standard run and 1,000 nodes after the redesign](measurements/standard-run-after-the-redesign.md): current
 - [A large log and a large table](measurements/storage-large-log.md): current
 - [A commit every millisecond](measurements/storage-small-commits.md): current
+- [Independent testers of 0.4.0 and of its first fixes](measurements/testers-after-0.4.0.md): current
 - [Testers of the parallel node, the cut-offs and the feed](measurements/testers-of-the-parallel-node.md): current
 - [Aligned against random tokens on 90 processes](measurements/tokens-on-processes.md): current
 - [Generations and the audit log against release 0.3.0](measurements/versions-against-0.3.0.md): current
@@ -323,7 +324,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Restarting another node restarts a dead node's eviction delay](bugs/failure-detection/other-restart-resets-eviction-delay.md): open
 - [A long outage just after a short one made a node `SLOW`](bugs/failure-detection/outage-after-partition-makes-node-slow.md): fixed
 - [A pause in each burst of writes made a node `SLOW`](bugs/failure-detection/pause-in-each-burst-makes-node-slow.md): fixed
-- [A rack without UDP to the others is `DOWN`, and reports no problem](bugs/failure-detection/rack-without-udp-stays-down.md): open
+- [A rack without UDP to the others reports no problem](bugs/failure-detection/rack-without-udp-stays-down.md): open
 - [Recurring pauses made a node `SLOW`](bugs/failure-detection/recurring-pauses-evict-node.md): fixed
 - [Short bursts make healthy nodes `SLOW`](bugs/failure-detection/short-bursts-make-node-slow.md): open
 - [Short stalls hid a slow node](bugs/failure-detection/short-stalls-hide-slow-node.md): fixed
@@ -355,6 +356,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [HTTP applied a write whose precondition was false](bugs/gateways/http-precondition-ignored.md): fixed
 - [An invalid delete shifted a pipeline's replies](bugs/gateways/invalid-delete-swaps-replies.md): fixed
 - [Jedis pipelines and node-redis threw in a rolling restart](bugs/gateways/jedis-pipeline-fails-rolling-restart.md): open
+- [The port of the slot maps serves fewer RESP clients than the RESP port](bugs/gateways/mapped-port-drops-resp-clients.md): open
 - [Behind nginx, `:watchSilent` delivers no events](bugs/gateways/nginx-buffers-silence-events.md): open
 - [A slot map of one node stranded a redis-py client](bugs/gateways/one-node-slot-map-strands-client.md): fixed
 - [A RESP pipeline of 190 KB exhausted the heap](bugs/gateways/pipelined-read-exhausts-heap.md): fixed
