@@ -100,6 +100,13 @@ final class LocalCutoff {
     retainOpenPartitions(hasOpenSpace() ? ownPartitions : new BitSet(), spaces);
   }
 
+  /** Drops all other records, including those whose drop a damaged log has lost. */
+  void retainOnlyResults(BitSet partitions, KeySpaces spaces) {
+    resultPartitions.and(partitions);
+    spaces.dropPartitions(getResultSpaceId(), complement(resultPartitions));
+    retainOpenPartitions(new BitSet(), spaces);
+  }
+
   private static boolean hasSameAttempt(Cutoff previous, Cutoff next, int partition) {
     return findAttemptEpoch(previous, partition) == findAttemptEpoch(next, partition);
   }

@@ -29,6 +29,7 @@ final class LocalCutoffs {
 
   private final NodeContext context;
   private final KeySpaces spaces;
+  private final ResultDigests digests;
   private List<LocalCutoff> cutoffs = new ArrayList<>();
   private long diskId;
   private int epoch;
@@ -36,6 +37,7 @@ final class LocalCutoffs {
   LocalCutoffs(NodeContext context) {
     this.context = context;
     spaces = context.store.getSpaces();
+    digests = new ResultDigests(context.store);
     byte[] stored = context.store.getMetadata(METADATA_KEY);
     if (stored != null) {
       var source = new ByteSource(stored);
@@ -47,9 +49,9 @@ final class LocalCutoffs {
     }
   }
 
-  /** Returns none for a copy that only keeps them for a late move. */
+  /** Returns none outside the ring, where a directory only keeps them for its return. */
   List<LocalCutoff> getAll() {
-    return diskId == context.getDiskId() ? cutoffs : List.of();
+    return diskId == context.getDiskId() && isMember() ? cutoffs : List.of();
   }
 
   @Nullable LocalCutoff findCutoff(long time) {
@@ -65,22 +67,44 @@ final class LocalCutoffs {
       }
     } else if (diskId != context.getDiskId() || epoch != ring.getEpoch()) {
       boolean wasEmpty = cutoffs.isEmpty();
-      List<Cutoff> ownEntries = context.currentRing.findSelf() == null ? List.of() : entries;
-      // Under a new disk ID only the live records count, because the others may be rolled back.
-      retainCutoffs(diskId == context.getDiskId() ? ownEntries : List.of());
-      adoptEntries(ownEntries);
+      if (diskId != context.getDiskId() || !isMember()) {
+        retainIntactResults(ring);
+      }
+      retainCutoffs(entries);
+      if (isMember()) {
+        adoptEntries(entries);
+      }
       diskId = context.getDiskId();
       epoch = ring.getEpoch();
       if (!wasEmpty || !cutoffs.isEmpty()) {
         storeState();
       }
     }
+    digests.storeDigests(cutoffs);
     installOpenRule();
+  }
+
+  private boolean isMember() {
+    return context.currentRing.findSelf() != null;
+  }
+
+  /**
+   * Open answers count only under their disk ID, because they may be rolled back. A final result
+   * never changes, so it also counts for the successor of a member's disk, which may have the last
+   * copy. The caller drops the spaces of the removed cut-offs.
+   */
+  private void retainIntactResults(Ring ring) {
+    boolean isSuccessor =
+        context.store.getFormerDiskIds().stream().anyMatch(it -> ring.findMember(it) != null);
+    cutoffs = cutoffs.stream().filter(it -> isSuccessor && it.cutoff.hasResult()).toList();
+    for (LocalCutoff local : cutoffs) {
+      local.retainOnlyResults(digests.findIntactPartitions(local), spaces);
+    }
   }
 
   /** Returns whether a restart with --moved would make this copy the member that has its state. */
   private boolean mayDeclareMove(Ring ring) {
-    return context.currentRing.findSelf() == null
+    return !isMember()
         && context.store.findOriginalDiskId().equals(OptionalLong.of(diskId))
         && ring.findMember(diskId) != null;
   }
@@ -183,5 +207,6 @@ final class LocalCutoffs {
     var sink = new ByteSink().putLong(diskId).putInt(epoch);
     cutoffs.forEach(local -> local.encode(sink));
     context.store.putMetadata(METADATA_KEY, sink.toArray());
+    digests.storeDigests(cutoffs);
   }
 }

@@ -28,6 +28,10 @@ public final class KeySpace {
     return table.countReadings(partition);
   }
 
+  public long getDigest(int partition) {
+    return table.getDigest(partition);
+  }
+
   public long limitInterval(long from, long to, int maxRecords, int maxBytes) {
     return intervals.limit(from, to, maxRecords, maxBytes);
   }

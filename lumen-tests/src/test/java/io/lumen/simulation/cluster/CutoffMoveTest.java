@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.ring.CutoffRequest.Kind;
 import io.lumen.simulation.FrameRule;
-import io.lumen.simulation.SimulatedDisk;
 import io.lumen.storage.StorageConfig;
 import java.util.List;
 import java.util.Map;
@@ -66,29 +65,6 @@ class CutoffMoveTest {
     declareMovesLate(script.cluster.getNodes());
 
     assertThat(script.scan("*")).isEqualTo(expected);
-  }
-
-  /** Expected to fail: passes while this known issue exists. */
-  @Test
-  void recoveryLosesTheClosedCutoffOfAnIntactCopy() {
-    script.closeCutoff();
-    script.runFor(2000);
-    script.writeKeys(100, 3, "last");
-    script.runFor(2000);
-    script.cluster.getDurability().loseDisk(script.a, SimulatedDisk::erase);
-    script.cluster.getDurability().loseDisk(script.b, SimulatedDisk::erase);
-    script.cluster.getDurability().loseDisk(script.c, it -> it.restoreAsCopy(it.takeSnapshot()));
-    script.cluster.getNodes().forEach(SimulatedNode::start);
-    script.runFor(20_000);
-    script.c.kill();
-    script.c.start();
-    script.runFor(20_000);
-
-    script.cluster.getOperator().recover();
-    script.cluster.waitUntilStable();
-    script.runFor(15_000);
-
-    assertThat(script.getCutoff().failure()).contains("no home has its records");
   }
 
   @Test
