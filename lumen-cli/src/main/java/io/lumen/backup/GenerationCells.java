@@ -42,10 +42,16 @@ final class GenerationCells {
     generation = combine(generation, parseUnselectedCell(row.getTrimmedCell(Column.GENERATION)));
     generation = combine(generation, parseNumber(row.getSequencePrefix()));
     // A cluster may have stored such a generation, which then fails only its own row of a backup.
-    if (generation > Generations.MAX_COUNT && row.findCell(Column.LUMEN_EXPORT) == null) {
+    if (generation > Generations.MAX_COUNT && !isExported(row)) {
       Generations.checkClock(generation, System.currentTimeMillis());
     }
     return Math.max(0, generation);
+  }
+
+  /** In JSON Lines of release 0.4.0, only the rows with a mark have lumen_export. */
+  private static boolean isExported(Row row) {
+    return row.findCell(Column.LUMEN_EXPORT) != null
+        || row.findCell(Column.LUMEN_RECEIVED_AT) != null;
   }
 
   /** Returns the lumen_generation cell as its exporter added it to the checksum. */

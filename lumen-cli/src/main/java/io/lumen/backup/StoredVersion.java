@@ -21,6 +21,10 @@ record StoredVersion(
    * outrank all further sequences of a writer that does not use Unix milliseconds.
    */
   boolean conflictsWithTimeSequence(BackupRecord row) {
+    // The cut-off has the last reading of the earlier generation, which no read shows.
+    if (isAfterUnclosedCutoff && row.generation() < version.generation()) {
+      return true;
+    }
     if (version.sequence() == Records.ABSENT || row.getVersion().compareTo(version) <= 0) {
       return false;
     }

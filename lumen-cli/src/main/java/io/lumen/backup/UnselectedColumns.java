@@ -1,5 +1,6 @@
 package io.lumen.backup;
 
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  * but not both.
  */
 final class UnselectedColumns {
+  /** An instant that is no writer's time: Unix seconds with a fraction, smaller units, or UTC. */
+  private static final Pattern UNSUPPORTED_TIME =
+      Pattern.compile(
+          "'?(\\d{10}[.,]\\d+|\\d{10}(\\d{3}){1,3}(\\.\\d+)?|.*:\\d\\d[\\d.]* ?(UTC|GMT))");
+
   private boolean hasTimeCell;
   private @Nullable String otherCell;
   private boolean hasWriterTime;
@@ -37,6 +43,11 @@ final class UnselectedColumns {
     if (TimeCells.findWriterTime(text) >= 0) {
       row.setCell(Column.TIME, text);
       hasWriterTime = true;
+    } else if (UNSUPPORTED_TIME.matcher(text).matches()) {
+      throw new IllegalArgumentException(
+          ("the column time is %s, which is neither whole Unix seconds nor an ISO time with an"
+                  + " offset; convert it if it is the time of the reading, or rename the column")
+              .formatted(Row.quote(text)));
     } else if (!text.isEmpty()) {
       otherTimeCell = text;
     }

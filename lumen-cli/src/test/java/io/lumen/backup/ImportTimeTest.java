@@ -181,7 +181,7 @@ class ImportTimeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2026-01-01 00:00", "900", "1767225600000", "1.77E+09"})
+  @ValueSource(strings = {"2026-01-01 00:00", "900", "1.77E+09"})
   void otherDataNamedTimeIsSkippedOnlyWithColumnOptions(String cell) throws IOException {
     String content = "key,sequence,value,time\nk,1,v,%s\n".formatted(cell);
 
@@ -191,6 +191,40 @@ class ImportTimeTest {
         .hasMessageContainingAll("line 3", cell);
     importText(INTEGER_MAPPING, content);
     assertThat(encodeLastRow(TIME).getReceiveTime(0)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1767225600000", "1767225600.5", "2026-01-01 00:00:00 UTC"})
+  void instantInAnotherFormatIsRejectedAlsoWithColumnOptions(String cell) {
+    String content = "key,sequence,value,time\nk,1,v,%s\n".formatted(cell);
+
+    assertThatThrownBy(() -> importText(null, content))
+        .hasMessageContainingAll("line 2", cell, "--value-column value");
+    assertThatThrownBy(() -> importText(INTEGER_MAPPING, content))
+        .hasMessageContainingAll("line 2", cell, "rename the column");
+  }
+
+  @Test
+  void selectedColumnNamedTimeMayHaveUnixMilliseconds() throws IOException {
+    var mapping =
+        new ColumnMapping(List.of("key"), List.of("time"), "value", null, SequenceFormat.INTEGER);
+
+    importText(mapping, "key,time,value\nk,1767225600000,v\n");
+
+    assertThat(target.listVersions()).isEqualTo(Map.of("k", "0:1767225600000"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1767225599, 1", "1767225600, 0"})
+  void timeAsSequenceIsAConflictIfAnUnclosedCutoffPrecedesASwap(
+      long cutoffTime, long expectedConflictCount) throws IOException {
+    importText(null, "key,sequence,value,time\nk,1767225600000:1,v,1767225600\n");
+    target.setUnclosedCutoffTime(cutoffTime);
+
+    ImportSummary summary = importText(TIME_MAPPING, "key,sequence,value\nk,2025-12-31T20:00Z,v\n");
+
+    assertThat(summary.getConflictCount()).isEqualTo(expectedConflictCount);
+    assertThat(target.getWrittenRecords()).hasSize(2 - (int) expectedConflictCount);
   }
 
   @Test
@@ -210,6 +244,21 @@ class ImportTimeTest {
         .asString()
         .contains("lines [2]", "one day ahead");
     assertThat(target.listVersions()).isEqualTo(Map.of("m", "0:1"));
+  }
+
+  @Test
+  void futureGenerationOfAnUnmarkedJsonRowFailsOnlyThatRow() throws IOException {
+    ImportSummary summary =
+        importText(
+            null,
+            """
+            {"key":"a","sequence":1,"value":"v","lumen_export":"start","lumen_received_at":1767225600}
+            {"key":"k","sequence":1,"value":"v","lumen_received_at":1767225600,"lumen_generation":8000000000000}
+            {"key":"m","sequence":1,"value":"v","lumen_export":"end","lumen_received_at":1767225600}
+            """);
+
+    assertThat(summary.describeConflicts()).singleElement().asString().contains("lines [2]");
+    assertThat(target.listVersions()).isEqualTo(Map.of("a", "0:1", "m", "0:1"));
   }
 
   @Test
