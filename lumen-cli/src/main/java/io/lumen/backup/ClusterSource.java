@@ -62,19 +62,27 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
     return (double) finishedPartitionCount.get() / Partitions.COUNT;
   }
 
-  /** Returns the failure of a cut-off of which the export has only some partitions, or null. */
-  public @Nullable String findCutoffFailure() {
+  /**
+   * Returns the failure of a cut-off that has only some partitions, or null. A later export then
+   * has those partitions; without this call it fails.
+   */
+  public @Nullable String selectReadablePartitions() {
+    connectClients();
+    partialCutoff = findPartialCutoff(clients.getFirst());
     return partialCutoff == null ? null : partialCutoff.describeState(System.currentTimeMillis());
   }
 
-  @Override
-  void writeRecords(ExportWriter writer) throws IOException {
+  private void connectClients() {
     // A cut-off's page needs no merge, so further clients would only add their handshakes.
     int clientCount = selection.cutoffTime == null ? Math.min(parallelism, MAX_CLIENTS) : 1;
     while (clients.size() < clientCount) {
       clients.add(connector.get());
     }
-    partialCutoff = findPartialCutoff(clients.getFirst());
+  }
+
+  @Override
+  void writeRecords(ExportWriter writer) throws IOException {
+    connectClients();
     try (var workers = new Workers(parallelism)) {
       for (int index = 0; index < RANGE_COUNT; index++) {
         // Bit reversal puts concurrent ranges far apart on the ring, and so on different nodes.

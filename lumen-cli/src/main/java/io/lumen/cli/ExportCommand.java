@@ -160,10 +160,17 @@ final class ExportCommand implements Callable<Integer> {
         Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SCAN, 1, parallelism);
     try (var source =
         new ClusterSource(connection::connectClient, selection, scanCount, transfer.retryTimeout)) {
+      String failure = cutoffTime == null ? null : source.selectReadablePartitions();
+      if (failure != null
+          && !STANDARD_OUTPUT_PATHS.contains(file)
+          && !TransferOptions.isStream(file)) {
+        // FILE may be an earlier, complete export, and so the last copy of the other partitions.
+        file = file.resolveSibling("partial-" + file.getFileName());
+      }
       exportRecords(source, encoder);
-      String failure = source.findCutoffFailure();
       if (failure != null) {
-        throw new CommandException("The export lacks some partitions, because " + failure);
+        throw new CommandException(
+            "The export to %s lacks some partitions, because %s".formatted(file, failure));
       }
     }
   }

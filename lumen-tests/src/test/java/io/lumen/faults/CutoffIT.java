@@ -141,10 +141,12 @@ class CutoffIT extends ClusterTestBase {
     runCommand("recover", "--accept-data-loss").assertSuccess();
     runCommand("cutoff", "close", time).assertFailure("partitions can be read");
 
-    Path file = directory.resolve("partial.csv");
+    Path file = Files.writeString(directory.resolve("bills.csv"), "previous export");
     runCommand("export", "--cutoff", time, file).assertFailure("lacks some partitions");
 
-    assertThat(Files.readAllLines(file).stream().skip(1).map(line -> line.split(",", 2)[0]))
+    assertThat(file).hasContent("previous export");
+    List<String> lines = Files.readAllLines(directory.resolve("partial-bills.csv"));
+    assertThat(lines.stream().skip(1).map(line -> line.split(",", 2)[0]))
         .containsExactlyInAnyOrderElementsOf(expectedKeys);
   }
 
