@@ -120,8 +120,11 @@ public final class CutoffCoordinator {
             && reports.pollActively()
             && isClosingDue(cutoff, list, reports.getMedianClock());
     var planner = new ClosingPlanner(reports, cutoff);
-    Cutoff checked =
-        planner.planFailure(now + CutoffRequests.MIN_LISTING_LEAD_SECONDS >= cutoff.time());
+    // The median of a few reports may be a slow clock, which must not fail all partitions.
+    boolean isAhead =
+        now + CutoffRequests.MIN_LISTING_LEAD_SECONDS < cutoff.time()
+            && reports.hasQuorums(report -> report.unixMillis() / 1000 < cutoff.time());
+    Cutoff checked = planner.planFailure(!isAhead);
     return mayClose && checked.equals(cutoff) ? planner.planClosing() : checked;
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The changes of cut-offs that operators are waiting for. Commands repeat their requests. */
 public final class CutoffRequests {
   /** The time in which every node should learn of a cut-off. One that does not may abstain. */
-  private static final long MIN_LEAD_SECONDS = 15;
+  static final long MIN_LEAD_SECONDS = 15;
 
   /** What must remain of that when the ring lists it. */
   static final long MIN_LISTING_LEAD_SECONDS = 5;
@@ -27,7 +27,7 @@ public final class CutoffRequests {
   private static final long MAX_CLOSE_LEAD_SECONDS = 5;
 
   /** A seed whose clock differs more from the median does not change the schedule. */
-  private static final long MAX_CLOCK_SKEW_SECONDS = 60;
+  static final long MAX_CLOCK_SKEW_SECONDS = 60;
 
   private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -51,6 +51,7 @@ public final class CutoffRequests {
     return switch (request.kind()) {
       case CREATE ->
           cutoff != null
+              && !cutoff.isDaily()
               && cutoff.storedState() != Cutoff.State.FAILED
               && cutoff.closeTime() == request.time() + request.closeAfterSeconds();
       case SCHEDULE -> Objects.equals(request.schedule(), list.schedule());
@@ -118,9 +119,12 @@ public final class CutoffRequests {
             + ", and cannot close before its time, in %d s".formatted(leadSeconds);
       }
     } else if (request.kind() == CutoffRequest.Kind.CREATE) {
-      if (cutoff != null && cutoff.storedState() != Cutoff.State.FAILED) {
-        return "the cut-off at %d exists with another delay: closeAfterSeconds=%d"
-            .formatted(cutoff.time(), cutoff.closeTime() - cutoff.time());
+      if (cutoff != null && cutoff.storedState() != Cutoff.State.FAILED && !isOpenDaily(cutoff)) {
+        return "the cut-off at %d exists %s: closeAfterSeconds=%d"
+            .formatted(
+                cutoff.time(),
+                cutoff.isDaily() ? "as a daily one" : "with another delay",
+                cutoff.closeTime() - cutoff.time());
       } else if (leadSeconds < (isNew ? MIN_LEAD_SECONDS : MIN_LISTING_LEAD_SECONDS)) {
         return (isNew
                 ? "a cut-off must be at least " + MIN_LEAD_SECONDS + " s ahead"
@@ -149,6 +153,10 @@ public final class CutoffRequests {
   private static boolean isOpen(CutoffList list, long time) {
     Cutoff cutoff = list.findCutoff(time);
     return cutoff != null && cutoff.storedState() == Cutoff.State.OPEN;
+  }
+
+  private static boolean isOpenDaily(Cutoff cutoff) {
+    return cutoff.isDaily() && cutoff.storedState() == Cutoff.State.OPEN;
   }
 
   boolean isEmpty() {
@@ -204,10 +212,14 @@ public final class CutoffRequests {
     long time = request.time();
     long now = scheduler.getUnixMillis() / 1000;
     return switch (request.kind()) {
-      case CREATE ->
-          list.putCutoff(
-              Cutoff.createOpen(
-                  time, time + request.closeAfterSeconds(), ring.getEpoch() + 1, false));
+      case CREATE -> {
+        // A daily cut-off becomes a single one, and keeps the homes' answers.
+        Cutoff listed = list.findCutoff(time);
+        int epoch =
+            listed != null && isOpenDaily(listed) ? listed.createdEpoch() : ring.getEpoch() + 1;
+        yield list.putCutoff(
+            Cutoff.createOpen(time, time + request.closeAfterSeconds(), epoch, false));
+      }
       case SCHEDULE -> replaceSchedule(list, request.schedule(), now + MIN_LEAD_SECONDS - 1);
       case DROP -> list.removeCutoffs(it -> it.time() == time);
       case CLOSE -> list;

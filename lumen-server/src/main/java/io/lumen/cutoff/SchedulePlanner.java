@@ -17,6 +17,10 @@ final class SchedulePlanner {
   /** A ring change or an outage that is shorter than this cannot delay a listing past its time. */
   private static final long LEAD_SECONDS = TimeUnit.HOURS.toSeconds(36);
 
+  /** Exceeds the time that a new schedule skips, also with the tolerated skew of its seed. */
+  private static final long MIN_RELISTING_LEAD_SECONDS =
+      CutoffRequests.MIN_LEAD_SECONDS + CutoffRequests.MAX_CLOCK_SKEW_SECONDS;
+
   private final ReportPoller reports;
   private final CutoffList list;
   private final CutoffSchedule schedule;
@@ -29,20 +33,33 @@ final class SchedulePlanner {
 
   /** Returns the next epoch's list, which may be unchanged. {@code now} may be ahead. */
   CutoffList planList(long now) {
-    long time = schedule.findTimeAfter(list.scheduledTime());
     boolean isDue =
-        time - now <= LEAD_SECONDS
+        (isListingDue(now) || isListingDue(reports.getMedianClock()))
             && reports.pollActively()
-            && time - reports.getMedianClock() <= LEAD_SECONDS;
-    CutoffList next = isDue ? listCutoff(time, reports.getMedianClock()) : list;
-    // Those without a result are counted apart, so that they displace no result.
-    return dropOldest(
-        dropOldest(next, Cutoff::hasResult), it -> !it.isUnclosed() && !it.hasResult());
+            && isListingDue(reports.getMedianClock());
+    long medianClock = reports.getMedianClock();
+    CutoffList next = isDue ? listCutoff(findNextTime(medianClock), medianClock) : list;
+    return dropOldCutoffs(next);
+  }
+
+  private boolean isListingDue(long now) {
+    return now != 0 && findNextTime(now) - now <= LEAD_SECONDS;
+  }
+
+  /** Returns the first time to list. Of many missed days, it skips those that would be dropped. */
+  private long findNextTime(long now) {
+    // Clocks that were ahead have advanced scheduledTime beyond days that are still to come.
+    long time = schedule.findTimeAfter(now + MIN_RELISTING_LEAD_SECONDS);
+    while (time <= list.scheduledTime() && list.findCutoff(time) != null) {
+      time = schedule.findTimeAfter(time);
+    }
+    long oldestKeptTime = now - LEAD_SECONDS - TimeUnit.DAYS.toSeconds(schedule.keepCount() + 1L);
+    return Math.min(time, schedule.findTimeAfter(Math.max(list.scheduledTime(), oldestKeptTime)));
   }
 
   /** A time that has passed is still exact on the homes that have stored no later reading. */
   private CutoffList listCutoff(long time, long now) {
-    CutoffList advanced = list.withSchedule(schedule, time);
+    CutoffList advanced = list.withSchedule(schedule, Math.max(time, list.scheduledTime()));
     if (list.findCutoff(time) != null) {
       return advanced;
     }
@@ -59,14 +76,35 @@ final class SchedulePlanner {
                 List.of()));
   }
 
+  /**
+   * A failed cut-off displaces no closed one. A partial result takes the same memory, so it only
+   * gets the copies of {@link PeakDemand} that closed ones and a closing do not need.
+   */
+  private CutoffList dropOldCutoffs(CutoffList current) {
+    int keepCount = schedule.keepCount();
+    Predicate<Cutoff> isClosed = it -> it.storedState() == Cutoff.State.CLOSED;
+    CutoffList next = dropOldest(current, isClosed, keepCount);
+    int closedCount = findPastCutoffs(next, isClosed).size();
+    boolean isClosing =
+        next.cutoffs().stream().anyMatch(it -> it.storedState() == Cutoff.State.CLOSING);
+    next =
+        dropOldest(
+            next,
+            it -> it.hasResult() && !isClosed.test(it),
+            keepCount - closedCount + (isClosing ? 0 : 1));
+    return dropOldest(next, it -> !it.isUnclosed() && !it.hasResult(), keepCount);
+  }
+
+  private CutoffList dropOldest(CutoffList current, Predicate<Cutoff> filter, int keepCount) {
+    List<Cutoff> daily = findPastCutoffs(current, filter);
+    return current.removeCutoffs(daily.subList(0, Math.max(0, daily.size() - keepCount))::contains);
+  }
+
   /** One whose time is ahead does not count: it is tried again, or wrong clocks have closed it. */
-  private CutoffList dropOldest(CutoffList current, Predicate<Cutoff> filter) {
+  private List<Cutoff> findPastCutoffs(CutoffList current, Predicate<Cutoff> filter) {
     long now = reports.getMedianClock();
-    List<Cutoff> daily =
-        current.cutoffs().stream()
-            .filter(it -> it.isDaily() && it.time() <= now && filter.test(it))
-            .toList();
-    return current.removeCutoffs(
-        daily.subList(0, Math.max(0, daily.size() - schedule.keepCount()))::contains);
+    return current.cutoffs().stream()
+        .filter(it -> it.isDaily() && it.time() <= now && filter.test(it))
+        .toList();
   }
 }

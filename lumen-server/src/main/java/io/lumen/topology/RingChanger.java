@@ -183,17 +183,28 @@ public final class RingChanger {
     }
   }
 
-  /** Returns how many live members precede this node, up to {@link #PROPOSER_COUNT}. */
+  /**
+   * Returns how many live members precede this node, up to {@link #PROPOSER_COUNT}. The first live
+   * member of each rack is a proposer, because the others may be in one rack that lacks a quorum.
+   */
   private int findRank(Ring ring) {
+    Member self = ring.findMember(context.getDiskId());
+    if (self == null) {
+      return PROPOSER_COUNT;
+    }
     int rank = 0;
+    int maxRank = PROPOSER_COUNT - 1;
     for (Member member : ring.getMembers()) {
-      if (member.diskId() == context.getDiskId() || rank == PROPOSER_COUNT) {
-        return rank;
+      if (member.diskId() == self.diskId() || rank == PROPOSER_COUNT) {
+        break;
       }
       NodeInfo node = context.directory.getView().find(member.diskId());
-      rank += node != null && node.state() == NodeState.ALIVE ? 1 : 0;
+      if (node != null && node.state() == NodeState.ALIVE) {
+        maxRank = member.rack().equals(self.rack()) ? PROPOSER_COUNT : maxRank;
+        rank = Math.min(rank + 1, maxRank);
+      }
     }
-    return PROPOSER_COUNT;
+    return rank;
   }
 
   private Plan planNextEpoch(Ring ring, long nowNanos) {

@@ -59,9 +59,8 @@ class CutoffClockTest {
     assertThat(script.request(Kind.CREATE)).isEmpty();
   }
 
-  /** Such clocks close the coming days early. The steps are the remedy of LumenCutoffMissing. */
-  @Test
-  void takesCutoffsAgainAfterAllClocksWereAhead() {
+  /** Returns the readings from before the error of the clocks. */
+  private Map<String, String> runWithAllClocksAhead() {
     script.time += 1800;
     assertThat(script.requestSchedule(0, 1)).isEmpty();
     Map<String, String> expected = script.writeKeys(100, 1, "before");
@@ -69,16 +68,36 @@ class CutoffClockTest {
     script.runFor(30_000);
     script.cluster.getNodes().forEach(it -> it.setClockOffsetMillis(0));
     script.runFor(15_000);
-    assertThat(script.a.getRing().getCutoffs().isNextDailyCutoffOpen(script.getNow())).isFalse();
+    return expected;
+  }
 
-    assertThat(script.request(Kind.SCHEDULE)).isEmpty();
-    assertThat(script.requestSchedule(0, 1)).isEmpty();
-    script.runUntil(() -> script.hasState(Cutoff.State.OPEN));
+  @Test
+  void takesCutoffsAgainAfterAllClocksWereAhead() {
+    Map<String, String> expected = runWithAllClocksAhead();
+
+    assertThat(script.hasState(Cutoff.State.OPEN)).isTrue();
     script.advanceWallClock(1);
     script.runUntil(() -> script.hasState(Cutoff.State.CLOSED));
     script.runFor(5000);
 
     assertThat(script.scan("*")).isEqualTo(expected);
+  }
+
+  /** Expected to fail: passes while this known issue exists. It ends with the alert's remedy. */
+  @Test
+  void keepsACutoffThatClocksAheadHaveClosedEarly() {
+    runWithAllClocksAhead();
+    script.time += DAYS.toSeconds(3);
+    script.advanceWallClock(-600);
+    script.runFor(30_000);
+
+    assertThat(script.hasState(Cutoff.State.CLOSED)).isTrue();
+    assertThat(script.a.getRing().getCutoffs().isNextDailyCutoffOpen(script.getNow())).isFalse();
+
+    assertThat(script.request(Kind.SCHEDULE)).isEmpty();
+    assertThat(script.request(Kind.DROP)).isEmpty();
+    assertThat(script.requestSchedule(0, 1)).isEmpty();
+    script.runUntil(() -> script.hasState(Cutoff.State.OPEN));
   }
 
   @Test

@@ -1,19 +1,23 @@
 package io.lumen.simulation.cluster;
 
 import static io.lumen.simulation.cluster.CutoffScript.toBytes;
+import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Partitions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest.Kind;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
+import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +81,69 @@ class CutoffPartitionTest {
     script.replaceDisk(failedNodes.getFirst());
 
     closeAndExpectOtherPartitions("'lumen recover' ran");
+  }
+
+  /** The first reports that this proposer gets include its own clock. */
+  @Test
+  void slowProposerFailsNoOtherPartition() {
+    script.advanceWallClock(60);
+    script.writeKeys(300, 2, "after");
+    recoverFailedNodes();
+    List<Member> members = cluster.getRings().getLatest().getMembers();
+    SimulatedNode proposer = cluster.getNode(members.getFirst());
+    List<SimulatedNode> slowNodes =
+        Stream.concat(Stream.of(proposer), failedNodes.stream()).distinct().toList();
+    slowNodes.subList(0, 2).forEach(it -> it.setClockOffsetMillis(-600_000));
+    List<FrameRule> rules =
+        script.holds.hold(
+            List.of(proposer.getAddress()),
+            cluster.getNodes().stream()
+                .filter(it -> !slowNodes.contains(it))
+                .map(SimulatedNode::getAddress)
+                .toList(),
+            FrameType.GET_CUTOFF_REPORT);
+    script.time += 600;
+    script.createCutoff();
+    script.time -= 600;
+    script.runFor(1000);
+    script.holds.release(rules);
+    script.runFor(15_000);
+    slowNodes.forEach(it -> it.setClockOffsetMillis(0));
+
+    closeAndExpectOtherPartitions("'lumen recover' ran");
+  }
+
+  @Test
+  void partialResultDisplacesNoClosedCutoff() {
+    assertThat(script.request(Kind.DROP)).isEmpty();
+    assertThat(script.requestSchedule(3600, 1)).isEmpty();
+    script.runUntil(() -> script.hasState(Cutoff.State.OPEN));
+    script.advanceWallClock(3600);
+    script.runUntil(() -> script.hasState(Cutoff.State.CLOSED));
+    long closedTime = script.time;
+    script.time += DAYS.toSeconds(1);
+    script.runUntil(() -> script.hasState(Cutoff.State.OPEN));
+    script.advanceWallClock(60);
+    recoverFailedNodes();
+
+    closeAndExpectOtherPartitions("'lumen recover' ran");
+    script.runFor(15_000);
+    assertThat(listResultTimes()).containsExactly(closedTime, script.time);
+
+    script.time += DAYS.toSeconds(1);
+    script.runUntil(() -> script.hasState(Cutoff.State.OPEN));
+    script.blockFetchesTo(cluster.getNodes().toArray(SimulatedNode[]::new));
+    script.advanceWallClock(3600);
+    script.runFor(15_000);
+    assertThat(script.hasState(Cutoff.State.CLOSING)).isTrue();
+    assertThat(listResultTimes()).containsExactly(closedTime);
+  }
+
+  private List<Long> listResultTimes() {
+    return cluster.getRings().getLatest().getCutoffs().cutoffs().stream()
+        .filter(Cutoff::hasResult)
+        .map(Cutoff::time)
+        .toList();
   }
 
   @Test
