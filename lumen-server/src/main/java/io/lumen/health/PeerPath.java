@@ -90,6 +90,8 @@ final class PeerPath {
       // Release 0.4.0 sends no clock.
       if (source.hasRemaining()) {
         links.recordClock(diskId, source.getLong());
+      } else {
+        links.markClockStale(diskId);
       }
       wasAnswered = true;
       wasAnswerDelayed =

@@ -8,6 +8,7 @@ import io.lumen.network.Scheduler;
 import io.lumen.ring.Member;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * The clocks that co-replicas last stated, in a handshake or in the reply to a path check. The
  * event loop owns it, and workers read it during a phase.
  *
- * <p>Invariant: while two other racks are known, the wrong clocks of one rack, which may be this
+ * <p>Invariant: while two other racks are known and current, the wrong clocks of one rack, which may be this
  * node's, move a home's limit by at most a minute, and make no arrival earlier.
  */
 public final class PeerClocks {
@@ -34,6 +35,10 @@ public final class PeerClocks {
    */
   private final Map<Long, Long> offsetMillisByDiskId = new HashMap<>();
 
+  /** The nodes of release 0.4.0, which state their clocks only in a handshake. */
+  private final Set<Long> staleDiskIds = new HashSet<>();
+
+  private boolean hasStaleClock;
   private Set<Member> coReplicas = Set.of();
 
   /** The median offset of each rack's co-replicas: at most the two highest, in descending order. */
@@ -46,12 +51,20 @@ public final class PeerClocks {
   /** Any node may become a co-replica later, without another handshake. */
   void recordClock(long diskId, long unixMillis) {
     offsetMillisByDiskId.put(diskId, unixMillis - getMonotonicMillis());
+    staleDiskIds.remove(diskId);
+    selectClocks(coReplicas);
+  }
+
+  /** Call it for a reply to a path check that has no clock. */
+  void markClockStale(long diskId) {
+    staleDiskIds.add(diskId);
     selectClocks(coReplicas);
   }
 
   /** Selects the clocks that count. Call it after each ring change. */
   void selectClocks(Set<Member> newCoReplicas) {
     coReplicas = newCoReplicas;
+    hasStaleClock = coReplicas.stream().anyMatch(it -> staleDiskIds.contains(it.diskId()));
     rackOffsetsMillis =
         coReplicas.stream()
             .filter(member -> offsetMillisByDiskId.containsKey(member.diskId()))
@@ -76,6 +89,8 @@ public final class PeerClocks {
     long ownMillis = scheduler.getUnixMillis();
     if (rackOffsetsMillis.isEmpty()) {
       return ownMillis;
+    } else if (hasStaleClock) {
+      return getArrivalUnixMillis();
     }
     long highestMillis = rackOffsetsMillis.getFirst() + getMonotonicMillis();
     long limitMillis =

@@ -196,6 +196,11 @@ public final class PeerLinks implements LinkOwner {
     context.clocks.recordClock(diskId, unixMillis);
   }
 
+  /** Records that a peer does not repeat its clock after the handshake. */
+  public void markClockStale(long diskId) {
+    context.clocks.markClockStale(diskId);
+  }
+
   @Override
   public void onReplyReceived(Link link, Frame reply) {
     Hello remote = link.getRemoteHello();

@@ -9,8 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
+import io.lumen.simulation.FrameRule;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -183,6 +187,46 @@ class WriterTimeTest extends RawRecordFixture {
 
     assertThat(getNode(0).getContext().clocks.getUnixMillis())
         .isCloseTo(cluster.getSimulation().getUnixMillis(), within(1000L));
+  }
+
+  /** Release 0.4.0 replies to a path check without its clock. */
+  @Test
+  void staleClocksOfAnOlderReleaseLimitNoTime() {
+    for (SimulatedNode node : List.of(getNode(1), getNode(2))) {
+      cluster
+          .getNetwork()
+          .addRule(
+              FrameRule.rewriteFrames(
+                  node.getAddress(),
+                  getNode(0).getAddress(),
+                  frame -> frame.type() == FrameType.CHECK_PATH && frame.body().remaining() == 2 * Long.BYTES,
+                  WriterTimeTest::removeClock));
+    }
+    List.of(getNode(1), getNode(2)).forEach(node -> node.setClockOffsetMillis(-600_000));
+    getNode(0).getProcess().resetConnections();
+    runForSeconds(5);
+
+    for (SimulatedNode node : List.of(getNode(1), getNode(2))) {
+      node.setClockOffsetMillis(0);
+      // Release 0.4.0 does not reconnect after a step.
+      node.getNode().getPauseDetector().takePause(node.getContext().scheduler);
+    }
+    runForSeconds(5);
+
+    assertThat(getNode(0).getContext().clocks.getUnixMillis())
+        .isCloseTo(cluster.getSimulation().getUnixMillis(), within(1000L));
+  }
+
+  private static Frame removeClock(Frame reply) {
+    ByteBuffer body = reply.body();
+    return new Frame(
+        reply.type(),
+        reply.status(),
+        reply.requestId(),
+        reply.epoch(),
+        reply.requiredEpoch(),
+        reply.durableCommit(),
+        body.slice(body.position(), Long.BYTES).order(body.order()));
   }
 
   @Test
