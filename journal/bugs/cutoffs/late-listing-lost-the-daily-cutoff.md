@@ -24,6 +24,6 @@ Reading the same code showed further faults, which `CutoffScheduleTest` and `Cut
 **Cost.** The write path always has the hook of one or two cut-offs, not for two hours a day. So the limit on the records that one parallel phase may displace applies all day, which matters with values of many kilobytes.
 Its throughput was not measured; the measurements of [the design](../../decisions/cutoffs.md) show the same p99 with and without a scheduled cut-off.
 
-**Not fixed.** If most clocks jump ahead by days, the nodes close those days early. `LumenCutoffMissing` then fires, and its remedy restores the schedule.
+**Not fixed.** If most clocks jump ahead by days, the nodes [close those days early](all-clocks-ahead-cancel-later-cutoffs.md). `LumenCutoffMissing` then fires, and its remedy restores the schedule.
 
 **Rejected by argument.** Listing within a joint epoch: each epoch restarts the copies of the change.

@@ -8,7 +8,7 @@ Found by a model's review of the records. Any `lumen recover` before the closing
 
 **Fix.** The closing skips such partitions, and ends as `failed` with the others readable. That state existed for a closed cut-off that loses three copies, so no format changes. `export` writes the readable partitions, and exits with 1.
 A recovery needs no rule of its own: it copies no open answers, so a partition that lost two homes has one vote. A later new home must then not vote on its live records alone, which may lack acknowledged writes.
-A partial result counts toward `--keep`, because it takes the same memory.
+A partial result first counted toward `--keep`, which [displaced closed ones](failed-cutoff-displaces-closed-one.md).
 
 **Tests.** `CutoffPartitionTest`. The seeds read the remaining partitions, and check them like a closed cut-off.
 

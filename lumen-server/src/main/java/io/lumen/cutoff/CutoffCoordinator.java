@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * state, and Paxos makes concurrent plans agree. The event loop owns it.
  */
 public final class CutoffCoordinator {
+  /** How far a write's own time may be ahead of the clock. */
+  private static final long MAX_WRITER_LEAD_SECONDS = 60;
+
   private final NodeContext context;
   private final PeerLinks links;
   private final CutoffRequests requests;
@@ -123,9 +126,15 @@ public final class CutoffCoordinator {
     // The median of a few reports may be a slow clock, which must not fail all partitions.
     boolean isAhead =
         now + CutoffRequests.MIN_LISTING_LEAD_SECONDS < cutoff.time()
-            && reports.hasQuorums(report -> report.unixMillis() / 1000 < cutoff.time());
+            && reports.hasQuorums(report -> allowsRetry(report, cutoff));
     Cutoff checked = planner.planFailure(!isAhead);
     return mayClose && checked.equals(cutoff) ? planner.planClosing() : checked;
+  }
+
+  /** A later time is final if a writer may have stated it, and otherwise awaits its repair. */
+  private static boolean allowsRetry(CutoffReport report, Cutoff cutoff) {
+    long leadSeconds = cutoff.time() - report.unixMillis() / 1000;
+    return leadSeconds > (report.highestTime() > cutoff.time() ? MAX_WRITER_LEAD_SECONDS : 0);
   }
 
   /** Cut-offs close one at a time, because {@link PeakDemand} has one result in progress. */
