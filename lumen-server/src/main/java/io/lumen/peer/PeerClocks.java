@@ -18,8 +18,8 @@ import java.util.concurrent.TimeUnit;
  * The clocks that co-replicas last stated, in a handshake or in the reply to a path check. The
  * event loop owns it, and workers read it during a phase.
  *
- * <p>Invariant: while two other racks are known and current, the wrong clocks of one rack, which may be this
- * node's, move a home's limit by at most a minute, and make no arrival earlier.
+ * <p>Invariant: while two other racks are known and current, the wrong clocks of one rack, which
+ * may be this node's, move a home's limit by at most a minute, and make no arrival earlier.
  */
 public final class PeerClocks {
   /** Exceeds the transit time of a stated clock, which a link's request timeout bounds. */

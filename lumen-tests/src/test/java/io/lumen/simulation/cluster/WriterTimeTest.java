@@ -199,7 +199,9 @@ class WriterTimeTest extends RawRecordFixture {
               FrameRule.rewriteFrames(
                   node.getAddress(),
                   getNode(0).getAddress(),
-                  frame -> frame.type() == FrameType.CHECK_PATH && frame.body().remaining() == 2 * Long.BYTES,
+                  frame ->
+                      frame.type() == FrameType.CHECK_PATH
+                          && frame.body().remaining() == 2 * Long.BYTES,
                   WriterTimeTest::removeClock));
     }
     List.of(getNode(1), getNode(2)).forEach(node -> node.setClockOffsetMillis(-600_000));
