@@ -8,6 +8,7 @@ Status: fixed.
 
 **Fix.** While a co-replica answers path checks without a clock, the others' clocks only raise the home's, as in 0.4.0.
 
-**Test.** `WriterTimeTest.staleClocksOfAnOlderReleaseLimitNoTime`. The report's script exits with 0.
+**Test.** `WriterTimeTest.staleClocksOfAnOlderReleaseLimitNoTime`. The report's script exits with 0, but it also did just before this fix:
+an upgraded node now repeats its handshakes after a forward step of its own clock. So the test corrects only the other two clocks.
 
 **Cost.** Until its co-replicas are upgraded, a home whose clock is ahead still accepts future times.

@@ -199,9 +199,7 @@ class WriterTimeTest extends RawRecordFixture {
               FrameRule.rewriteFrames(
                   node.getAddress(),
                   getNode(0).getAddress(),
-                  frame ->
-                      frame.type() == FrameType.CHECK_PATH
-                          && frame.body().remaining() == 2 * Long.BYTES,
+                  frame -> isPathCheckReply(frame, node),
                   WriterTimeTest::removeClock));
     }
     List.of(getNode(1), getNode(2)).forEach(node -> node.setClockOffsetMillis(-600_000));
@@ -217,6 +215,14 @@ class WriterTimeTest extends RawRecordFixture {
 
     assertThat(getNode(0).getContext().clocks.getUnixMillis())
         .isCloseTo(cluster.getSimulation().getUnixMillis(), within(1000L));
+  }
+
+  private static boolean isPathCheckReply(Frame frame, SimulatedNode sender) {
+    ByteBuffer body = frame.body();
+    long unixMillis = sender.getContext().scheduler.getUnixMillis();
+    return frame.type() == FrameType.REPLY
+        && body.remaining() == 2 * Long.BYTES
+        && Math.abs(body.getLong(body.position() + Long.BYTES) - unixMillis) < 1000;
   }
 
   private static Frame removeClock(Frame reply) {
