@@ -42,3 +42,6 @@ An expiry returns the node to the state of a start, as a long pause does.
 
 **Tests.** `RingLeaseTest.isolatedHomesStopVotingBeforeARecoveryEnds` (without the one-way partition) and `minorityVotesAgainOnceItReachesTheMajority` fail without the fix.
 `StartupQuorumTest.homeVotesIfItsPeerHasMetTheMajority` required the behaviour that the lease ends, so it now runs at level 4.
+
+**Later corrections.** An expiry [no longer repeats the catch-up](../restart/pause-beside-broken-link-stops-all-requests.md). The wait of `recover` could be [too short](recover-ends-before-minority-lease.md) or [endless](recover-waits-forever-for-abandoned-node.md),
+and [half of the members can keep a lease](half-of-members-serves-after-recover.md).

@@ -44,3 +44,6 @@ So A and B either answer both, or wait for C in every stall of C.
 
 **Not built.** *Stop voting after losing all links:* A learns that a link is dead only after it has voted, and in the test its link to B survives. *Stop after losing any link:* every crash of one node would stop its
 partitions until the verdict. *The VM generation ID:* it could shorten the window on hypervisors that have one, but there was no machine to test it on.
+
+**Partly undone.** The catch-up after a measured pause or an expired lease [stopped all requests in ordinary faults](pause-beside-broken-link-stops-all-requests.md). Only a wall-clock step ends the catch-up now,
+so what remains holds whatever B has experienced: `OpenBugsTest.homeThatWasIsolatedFormsAnOldQuorumWithASnapshot`. That case is a choice of availability, and the proof above does not cover it.

@@ -22,6 +22,7 @@ import io.lumen.peer.EpochFence;
 import io.lumen.peer.InactiveHomes;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PauseDetector;
+import io.lumen.peer.PauseDetector.Pause;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.PeerListener;
 import io.lumen.peer.StartupCheck;
@@ -371,7 +372,12 @@ public final class Node implements StatusSource {
     if (lagNanos > PAUSE_NANOS) {
       repair.onGap();
     }
-    if (pauseDetector.takePause(scheduler)) {
+    Pause pause = pauseDetector.takePause(scheduler);
+    if (pause == Pause.WALL_CLOCK_STEP) {
+      // This node may have resumed from a memory snapshot, without writes that it has acknowledged.
+      voting.reset();
+    }
+    if (pause != Pause.NONE) {
       lease.revoke();
       repeatStartupCheck("this node was paused");
     } else if (voting.isVerified() && !voting.hasLease()) {
@@ -393,12 +399,9 @@ public final class Node implements StatusSource {
     }
   }
 
-  /**
-   * A recovery may have given up this node and a co-replica, which would still form a quorum. And
-   * either may have resumed from a memory snapshot, without writes that the third home has.
-   */
+  /** A recovery may have given up this node and a co-replica, which would still form a quorum. */
   private void repeatStartupCheck(String reason) {
-    voting.reset();
+    voting.setVerified(false);
     links.closeAll(reason);
     startupCheck.discardAnswers();
     catchUp.restart();

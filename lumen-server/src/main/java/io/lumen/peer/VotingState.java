@@ -13,8 +13,8 @@ import java.util.function.LongPredicate;
  * <p>Invariant: the node neither commits nor votes until its disk is <em>verified</em>, which means
  * that its witnesses found no rollback; only {@link #enableCommits} is an exception. An old home of
  * a partition votes only once it has also caught up in this run. A new home votes at once, because
- * the old quorum is still required. A long pause, or the expiry of the lease on the ring, ends both
- * the verification and the catch-up, as a restart does.
+ * the old quorum is still required. A long pause, or the expiry of the lease on the ring, ends the
+ * verification. Only a wall-clock step also ends the catch-up, as a restart does.
  */
 public final class VotingState {
   private final NodeContext context;

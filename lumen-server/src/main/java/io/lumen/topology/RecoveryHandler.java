@@ -63,6 +63,11 @@ final class RecoveryHandler {
   /** The recovery epoch that the latest step was waiting for, or 0. */
   private int awaitedEpoch;
 
+  /** The latest recovery epoch whose end this node has planned, and when it first did. */
+  private int plannedEpoch;
+
+  private long plannedSinceNanos;
+
   RecoveryHandler(
       NodeContext context,
       PeerLinks links,
@@ -133,6 +138,10 @@ final class RecoveryHandler {
    * merge omits, so it needs an operator's request, and an answer from each such node that runs.
    */
   Plan planEnd(Ring recovery, ClusterSnapshot snapshot) {
+    if (plannedEpoch != recovery.getEpoch()) {
+      plannedEpoch = recovery.getEpoch();
+      plannedSinceNanos = context.scheduler.getNanos();
+    }
     // A machine with a conflicting ring could not use the ring after an abort either.
     List<Member> omitted =
         Stream.concat(
@@ -156,7 +165,7 @@ final class RecoveryHandler {
           "epoch %d is a recovery; if no command runs, complete it with 'lumen recover --accept-data-loss', or run 'lumen abort-change'"
               .formatted(recovery.getEpoch());
     } else {
-      waitReason = describeLeaseWait(recovery);
+      waitReason = describeLeaseWait(recovery, snapshot);
     }
     return new JointPlanner(recovery, snapshot, progress).planEnd(waitReason);
   }
@@ -217,23 +226,29 @@ final class RecoveryHandler {
    * Returns an empty string once no member that {@code recovery} gives up can hold a {@link
    * RingLease}. Such a member may only be cut off. Until the final epoch, the partitions that have
    * lost their quorum answer no request, so the copy need not wait.
+   *
+   * <p>A member's renewals fail once the others hold the recovery epoch. They fail from its DOWN
+   * verdict, unless the members that are gone could grant each other leases.
    */
-  private String describeLeaseWait(Ring recovery) {
+  private String describeLeaseWait(Ring recovery, ClusterSnapshot snapshot) {
     if (recovery.getFeatureLevel() < Versions.LEVEL_5) {
       return "";
     }
     long delayNanos = RingLease.computeRecoveryDelayNanos(recovery);
+    boolean hasVerdictEndedRenewals =
+        !RingLease.wasQuorumBefore(recovery, it -> snapshot.isGone(it, 0));
     long remainingNanos = 0;
     List<Member> holders = new ArrayList<>();
     for (Member member : recovery.getMembers()) {
       NodeInfo node = context.directory.getView().find(member.diskId());
       long downNanos =
-          node != null && node.state() == NodeState.DOWN
+          hasVerdictEndedRenewals && node != null && node.state() == NodeState.DOWN
               ? context.scheduler.getNanos() - node.stateSinceNanos()
               : 0;
-      if (member.transition() == Member.Transition.LOST && downNanos < delayNanos) {
+      long elapsedNanos = Math.max(downNanos, context.scheduler.getNanos() - plannedSinceNanos);
+      if (member.transition() == Member.Transition.LOST && elapsedNanos < delayNanos) {
         holders.add(member);
-        remainingNanos = Math.max(remainingNanos, delayNanos - downNanos);
+        remainingNanos = Math.max(remainingNanos, delayNanos - elapsedNanos);
       }
     }
     return holders.isEmpty()

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a node holds the lease only for its duration after a request that a Paxos quorum,
  * or two homes of every partition, have answered without a later ring. A recovery ends only after
- * its lost members have been DOWN for longer. Below feature level 5 nobody answers, and a member
- * counts if gossip has shown it to this run.
+ * its lost members have been DOWN for longer, or its epoch is older than that. Below feature level
+ * 5 nobody answers, and a member counts if gossip has shown it to this run.
  *
  * <p>It is renewed on the heartbeat thread, so a busy event loop does not lose it. Thread-safe.
  */
@@ -227,12 +227,22 @@ public final class RingLease {
     return node != null && node.hasAddress();
   }
 
+  /** Returns whether these members could grant each other leases before {@code recovery}. */
+  static boolean wasQuorumBefore(Ring recovery, Predicate<Member> isCounted) {
+    List<Member> oldMembers = recovery.getMembers().stream().filter(it -> !it.isJoining()).toList();
+    return PaxosQuorum.isQuorum(oldMembers, isCounted) || hasAllHomeQuorums(recovery, isCounted);
+  }
+
   private static boolean isQuorum(Ring ring, Predicate<Member> isCounted) {
     return PaxosQuorum.isQuorum(ring.getAcceptors(), isCounted)
-        || ring.getReplicaSets().stream()
-            .allMatch(
-                set ->
-                    set.homes().stream().limit(Ring.RACK_COUNT).filter(isCounted).count()
-                        >= ReplicaSet.QUORUM_SIZE);
+        || hasAllHomeQuorums(ring, isCounted);
+  }
+
+  private static boolean hasAllHomeQuorums(Ring ring, Predicate<Member> isCounted) {
+    return ring.getReplicaSets().stream()
+        .allMatch(
+            set ->
+                set.homes().stream().limit(Ring.RACK_COUNT).filter(isCounted).count()
+                    >= ReplicaSet.QUORUM_SIZE);
   }
 }

@@ -24,21 +24,6 @@ class MemorySnapshotTest extends MemorySnapshotFixture {
     assertReadsAreCurrent();
   }
 
-  /** Node 0 is paused too briefly to notice, so only node 2 has a reason to catch up. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void homeThatWasIsolatedFormsNoOldQuorumWithASnapshot(long seed) {
-    startClusterWithRecord(seed);
-    isolateNodes(List.of(getNode(2)));
-    runForSeconds(25);
-    saveRecordAfterSnapshot();
-
-    healDuringWitnessPause(WITNESS_PAUSE_SECONDS);
-    getNode(0).getProcess().resumeFromSuspension();
-
-    assertReadsAreCurrent();
-  }
-
   private void startClusterWithRecord(long seed) {
     startCluster(seed, 3, ClusterSettings.DEFAULT);
     saveRecords(new RecordList().add(KEY, 1, new byte[1]));

@@ -55,6 +55,38 @@ class OpenBugsTest extends MemorySnapshotFixture {
         });
   }
 
+  /**
+   * No clock shows the restore, and node 2 was cut off for longer than its lease. The control
+   * restores only the disk.
+   */
+  @Test
+  void homeThatWasIsolatedFormsAnOldQuorumWithASnapshot() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          saveRecords(createRecord(1, 1));
+          isolateNodes(List.of(getNode(2)));
+          runForSeconds(25);
+          saveRecordAfterSnapshot();
+
+          healDuringWitnessPause(4);
+          if (isControl) {
+            getNode(0).kill();
+            getNode(0).start();
+            client = getNode(0).getGateway();
+          } else {
+            getNode(0).getProcess().resumeFromSuspension();
+          }
+          for (int second = 0; second < 10; second++) {
+            if (readsSequenceBelow(2)) {
+              return true;
+            }
+            runForSeconds(1);
+          }
+          return false;
+        });
+  }
+
   /** The only witness of a rollback is DOWN. In the control, it runs. */
   @Test
   void rolledBackDiskVotesWhileItsWitnessIsDown() {
@@ -104,6 +136,43 @@ class OpenBugsTest extends MemorySnapshotFixture {
           runForSeconds(30);
           client = lostHomes.getFirst().getGateway();
           return lostHomes.getFirst().isRunning() && readsSequenceBelow(2);
+        });
+  }
+
+  /**
+   * Three of six members, which span more racks than the others, are a Paxos quorum and keep their
+   * leases. In the control, one of them stops.
+   */
+  @Test
+  void isolatedHalfServesOldRing() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(3);
+          for (String rack : List.of("rack-0", "rack-0", "rack-1")) {
+            cluster.addNode(rack).start();
+            cluster.waitUntilStable();
+          }
+          saveRecords(createRecord(1, 1));
+          List<SimulatedNode> homes = listHomes(KEY);
+          SimulatedNode survivor = homes.get(1);
+          SimulatedNode nonHome = survivor.equals(getNode(1)) ? getNode(5) : getNode(1);
+          SimulatedNode replacement = cluster.addNode("rack-2");
+          isolateNodes(List.of(homes.getFirst(), nonHome, homes.getLast()));
+          if (isControl) {
+            nonHome.kill();
+          }
+          replacement.start();
+          runForSeconds(20);
+          for (int step = 0; step < 60 && !getRing().hasRecoveredSince(0); step++) {
+            cluster.getOperator().requestRecoveryStep(survivor);
+            runForSeconds(1);
+          }
+          runForSeconds(3);
+          client = survivor.getGateway();
+          saveRecords(createRecord(2, 1));
+
+          client = homes.getFirst().getGateway();
+          return readsSequenceBelow(2);
         });
   }
 

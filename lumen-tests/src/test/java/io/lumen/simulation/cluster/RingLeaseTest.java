@@ -1,12 +1,19 @@
 package io.lumen.simulation.cluster;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.network.Address;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Status;
+import io.lumen.ring.Ring;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,17 +44,66 @@ class RingLeaseTest extends RecoveryFixture {
             homes.stream().allMatch(it -> survivor.getContext().directory.isDown(it.getDiskId())));
     assertThat(homes).allMatch(SimulatedNode::isVoting);
 
-    for (int step = 0; step < 60 && !getRing().hasRecoveredSince(0); step++) {
-      cluster.getOperator().requestRecoveryStep(survivor);
-      runForSeconds(1);
-    }
+    runRecoveryUntil(survivor, () -> getRing().hasRecoveredSince(0));
 
-    assertThat(getRing().hasRecoveredSince(0)).isTrue();
     assertThat(homes).noneMatch(SimulatedNode::isVoting);
     client = survivor.getGateway();
     saveRecords(createRecord(2));
     client = homes.getFirst().getGateway();
     assertRequestsFail();
+  }
+
+  /** Two racks renew their leases long after they are DOWN, until half of their nodes stop. */
+  @Test
+  void remainderOfAnIsolatedMajorityStopsVotingBeforeARecoveryEnds() {
+    startCluster(6);
+    List<SimulatedNode> homes = listHomes(KEY).subList(0, 2);
+    SimulatedNode survivor = listHomes(KEY).getLast();
+    List<SimulatedNode> lostNodes =
+        cluster.getNodes().stream().filter(it -> !it.getRack().equals(survivor.getRack())).toList();
+    List<SimulatedNode> replacements =
+        homes.stream().map(it -> cluster.addNode(it.getRack())).toList();
+    isolateNodes(lostNodes);
+    replacements.forEach(SimulatedNode::start);
+    runForSeconds(35);
+    lostNodes.stream().filter(it -> !homes.contains(it)).forEach(SimulatedNode::kill);
+    assertThat(homes).allMatch(SimulatedNode::isVoting);
+
+    runRecoveryUntil(survivor, () -> getRing().hasRecoveredSince(0));
+
+    assertThat(homes).noneMatch(SimulatedNode::isVoting);
+  }
+
+  /** The lost members have chosen an epoch, so they abandon their ring, and are not DOWN. */
+  @Test
+  void recoveryEndsAlthoughItsLostMembersReconnect() {
+    startCluster(3);
+    List<SimulatedNode> lostNodes = List.of(getNode(0), getNode(1));
+    SimulatedNode survivor = getNode(2);
+    List<SimulatedNode> replacements =
+        lostNodes.stream().map(it -> cluster.addNode(it.getRack())).toList();
+    cluster
+        .getNetwork()
+        .partition(
+            lostNodes.stream().map(SimulatedNode::getAddress).toList(),
+            Stream.concat(Stream.of(survivor), replacements.stream())
+                .map(SimulatedNode::getAddress)
+                .toList());
+    long endUnixMillis = survivor.getContext().scheduler.getUnixMillis() + HOURS.toMillis(1);
+    var window = new ByteSink().putString(survivor.getName()).putLong(endUnixMillis);
+    assertThat(runCommand(getNode(0), FrameType.SET_MAINTENANCE, window.toBuffer()).status())
+        .isEqualTo(Status.OK);
+    replacements.forEach(SimulatedNode::start);
+    runForSeconds(10);
+    cluster.getRings().abandonLatest();
+    runRecoveryUntil(survivor, () -> getRing().getKind() == Ring.Kind.RECOVERY);
+
+    cluster.getNetwork().heal();
+
+    runRecoveryUntil(survivor, () -> getRing().isStable());
+    assertThat(getRing().hasRecoveredSince(0)).isTrue();
+    assertThat(lostNodes)
+        .noneMatch(it -> survivor.getContext().directory.isDown(it.getDiskId()) || it.isVoting());
   }
 
   /** By their monotonic clocks, the homes have neither paused nor outlived their leases. */
@@ -108,6 +164,14 @@ class RingLeaseTest extends RecoveryFixture {
                 () -> !cluster.getRunningNodes().stream().allMatch(SimulatedNode::isVoting),
                 SECONDS.toNanos(60)))
         .isFalse();
+  }
+
+  private void runRecoveryUntil(SimulatedNode node, BooleanSupplier condition) {
+    for (int step = 0; step < 60 && !condition.getAsBoolean(); step++) {
+      cluster.getOperator().requestRecoveryStep(node);
+      runForSeconds(1);
+    }
+    assertThat(condition.getAsBoolean()).as("condition after 60 recovery steps").isTrue();
   }
 
   private void assertRequestsFail() {
