@@ -59,6 +59,23 @@ class CutoffClockTest {
     assertThat(script.request(Kind.CREATE)).isEmpty();
   }
 
+  /** Expected to fail: the third home follows both clocks. The previous test is the control. */
+  @Test
+  void refusesCutoffsAfterTwoDetectedClockSteps() {
+    List<SimulatedNode> homes = List.of(script.c, script.b);
+    homes.forEach(it -> it.setClockOffsetMillis(CLOCK_OFFSET_MILLIS));
+    script.runFor(2000);
+    script.writeKeys(100, 1, "before");
+    script.runFor(2000);
+    homes.forEach(it -> it.setClockOffsetMillis(0));
+    script.time += 1800;
+
+    script.request(Kind.CREATE);
+    script.runFor(15_000);
+
+    assertThat(script.request(Kind.CREATE)).contains("has stored a later reading");
+  }
+
   /** Returns the readings from before the error of the clocks. */
   private Map<String, String> runWithAllClocksAhead() {
     script.time += 1800;
