@@ -451,7 +451,8 @@ final class CommandPipeline {
       }
     }
     if (repeatedRead != null && repeatedRead.isDone()) {
-      if (repeatedRead.getFailure() instanceof LumenException failure) {
+      LumenException failure = repeatedRead.getFailure();
+      if (failure != null) {
         run.failNextCommand(failure);
       }
       repeatedRead = null;

@@ -50,9 +50,10 @@ final class OverlappedWrites {
   void recordOutcome(int keyHash, RecordList records, int index, Outcome outcome) {
     if (outcome == Outcome.SAVED) {
       recordWrite(keyHash, records, index);
-    } else if (outcome != Outcome.TIMEOUT
-        && !outcome.isRefusal()
-        && entriesByKeyHash.get(keyHash) instanceof Entry entry) {
+      return;
+    }
+    Entry entry = entriesByKeyHash.get(keyHash);
+    if (entry != null && outcome != Outcome.TIMEOUT && !outcome.isRefusal()) {
       entry.minVersionsByKey.merge(
           ByteBuffer.wrap(records.getKey(index)),
           outcome.computeMinStoredVersion(records.getVersion(index)),
