@@ -188,6 +188,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A failback from a lagging standby undid a reset](bugs/backup/lagging-standby-undoes-reset.md): fixed
 - [An import does not store a higher row of a cluster without the reset](bugs/backup/late-reading-supersedes-row.md): superseded by import-of-versions
 - [The newest export's row was superseded by its generation alone](bugs/backup/newest-export-is-superseded.md): superseded by import-of-versions
+- [A JSON Lines export of 0.4.0 with one future generation restored nothing](bugs/backup/old-jsonl-export-is-rejected.md): fixed
 - [Two provisional reset times pass for the same reset](bugs/backup/provisional-times-match.md): superseded by import-of-versions
 - [A file that ended in a repeated hour kept an older reading](bugs/backup/repeated-hour-keeps-older-reading.md): fixed
 - [The restore of 100,000 reset keys failed on an idle cluster](bugs/backup/restore-of-reset-keys-fails.md): superseded by import-of-versions
@@ -260,9 +261,13 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/cutoffs
 
+- [Seconds of a wrong time on all nodes cancelled the daily cut-offs until that time](bugs/cutoffs/all-clocks-ahead-cancel-later-cutoffs.md): fixed
 - [The cut-off checker excused more than the manual](bugs/cutoffs/checker-was-wider-than-the-manual.md): fixed
 - [The closing trusted a restarted home before it had the others' answers](bugs/cutoffs/closing-trusted-a-restarted-home.md): fixed
+- [The daily schedule dropped a cut-off that `cutoff create` had confirmed](bugs/cutoffs/created-cutoff-is-rotated-away.md): fixed
 - [One valid batch exhausted the heap of nodes with open cut-offs](bugs/cutoffs/displaced-values-exhaust-heap.md): fixed
+- [A failed daily cut-off displaced the last closed one](bugs/cutoffs/failed-cutoff-displaces-closed-one.md): fixed
+- [`cutoff schedule` through a fast clock skipped daily cut-offs](bugs/cutoffs/fast-seed-clock-suspends-schedule.md): fixed
 - [An accepted single cut-off failed every daily cut-off before it](bugs/cutoffs/future-cutoff-fails-daily-cutoffs.md): fixed
 - [An imported reading from after a cut-off's time entered that cut-off](bugs/cutoffs/import-bills-later-reading.md): fixed
 - [An import skipped the column `time`, so late readings missed the cut-off](bugs/cutoffs/import-skips-time-column.md): fixed
@@ -276,17 +281,28 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [An accepted schedule with a long closing delay failed the next day's cut-off](bugs/cutoffs/long-closing-delay-fails-next-cutoff.md): fixed
 - [A cut-off kept the losing value of a version](bugs/cutoffs/losing-value-entered-the-cutoff.md): fixed
 - [One node that was short of memory failed the daily cut-off](bugs/cutoffs/one-short-home-failed-the-daily-cutoff.md): fixed
+- [An outage across the hour before a daily cut-off failed it](bugs/cutoffs/outage-before-midnight-fails-cutoff.md): fixed
+- [The export of a partial cut-off replaced a complete file](bugs/cutoffs/partial-export-replaces-complete-file.md): fixed
 - [After a pause of a saturated node, a cut-off had readings from after its time](bugs/cutoffs/paused-phase-backdates-readings.md): fixed
+- [A rack without TCP made the cluster lose its daily cut-off](bugs/cutoffs/rack-without-tcp-loses-cutoff.md): fixed
+- [One damaged byte on each home erased every closed cut-off](bugs/cutoffs/recover-discards-closed-cutoffs.md): fixed
 - [A node that refreshes an open cut-off reports that it does not vote](bugs/cutoffs/refreshing-node-reports-no-vote.md): fixed
 - [A value that got `CONFLICT` entered a cut-off as a late reading](bugs/cutoffs/rejected-value-arrives-late.md): fixed
+- [A removal made an accepted cut-off fail](bugs/cutoffs/removal-fails-open-cutoff.md): fixed
 - [A removal left too little memory for the cut-offs](bugs/cutoffs/removal-ignored-cutoffs.md): fixed
 - [A late row in a repeated hour missed the open cut-off](bugs/cutoffs/repeated-hour-row-misses-cutoff.md): fixed
 - [A change of the schedule could lose the day's cut-off](bugs/cutoffs/rescheduling-lost-the-daily-cutoff.md): fixed
 - [A batch of deletes or smaller values failed an open cut-off](bugs/cutoffs/shrinking-writes-failed-a-cutoff.md): fixed
 - [One slow clock let later deletes and resets remove readings from a cut-off](bugs/cutoffs/slow-home-backdates-deletes.md): fixed
 - [On a slow link, a lost disk's replacement never copies the closed cut-offs](bugs/cutoffs/slow-link-blocks-replacement.md): open
+- [One slow clock turned a partial failure into the loss of the whole cut-off](bugs/cutoffs/slow-proposer-fails-whole-cutoff.md): fixed
+- [`cutoff schedule` through a reset clock blocked ring changes](bugs/cutoffs/slow-seed-clock-blocks-ring-changes.md): fixed
+- [`cutoff schedule` through a slow clock erased closed cut-offs](bugs/cutoffs/slow-seed-clock-drops-closed-cutoffs.md): fixed
 - [A cut-off broke a tie without the deciding vote](bugs/cutoffs/tie-lacked-the-deciding-vote.md): fixed
+- [With column options, a column `time` in milliseconds was skipped silently](bugs/cutoffs/time-column-silently-skipped.md): fixed
+- [`--time-format` billed an older reading of a meter that was swapped after the cut-off's time](bugs/cutoffs/time-format-bills-older-reading-after-swap.md): fixed
 - [A recovery, or two full homes, failed every partition of a cut-off](bugs/cutoffs/two-homes-failed-every-partition.md): fixed
+- [Two slow clocks among 12 nodes lost the daily cut-off](bugs/cutoffs/two-slow-proposers-lose-cutoff.md): fixed
 
 ## bugs/disk
 
@@ -485,6 +501,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The proposal of a failed `recover` gave up two homes in a later outage](bugs/recovery/failed-recover-runs-in-later-outage.md): fixed
 - [A dead member blocked a forced recovery](bugs/recovery/forced-recovery-blocked-by-dead-member.md): fixed
 - [A disk that a recovery of release 0.2.0 had given up rejoined after the upgrade](bugs/recovery/given-up-disk-rejoins-after-upgrade.md): fixed
+- [Half of the members serves its old ring after `recover`](bugs/recovery/half-of-members-serves-after-recover.md): open
 - [Returning machines that reached only each other served their old ring](bugs/recovery/isolated-minority-serves-old-ring.md): fixed
 - [Machines that a recovery had given up served their old ring behind a TCP block](bugs/recovery/minority-with-gossip-serves-old-ring.md): fixed
 - [A replacement that ran 0.2.0 stalled a recovery](bugs/recovery/old-replacement-stalls-recovery.md): superseded by version-fence
@@ -492,10 +509,12 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [`recover` waited for a member that runs 0.2.0](bugs/recovery/recover-blocked-by-old-member.md): superseded by version-fence
 - [`recover` never ended while a node without enough memory waited to join](bugs/recovery/recover-blocked-by-small-joiner.md): fixed
 - [`recover` discarded records that had a surviving copy](bugs/recovery/recover-discards-surviving-records.md): fixed
+- [`recover` ended while the rest of a cut-off majority held its leases](bugs/recovery/recover-ends-before-minority-lease.md): fixed
 - [`recover` gave up a home that was live when the command began](bugs/recovery/recover-gives-up-home-that-was-live.md): fixed
 - [A running `recover` gave up the last intact home when it rebooted](bugs/recovery/recover-gives-up-rebooting-survivor.md): fixed
 - [`recover` reported success without a quorum, and failure during its copy](bugs/recovery/recover-reports-false-success.md): fixed
 - [`recover` through a 0.2.0 seed exited with 0 without a recovery](bugs/recovery/recover-through-old-seed-succeeds.md): superseded by version-fence
+- [`recover` waited forever for the lease of a node with an abandoned ring](bugs/recovery/recover-waits-forever-for-abandoned-node.md): fixed
 - [A recovery became final although a running node held records that it had not merged](bugs/recovery/recovery-ends-beside-returned-records.md): fixed
 - [A recovery ignored a copied home if an empty replacement had its name](bugs/recovery/recovery-ignores-copy-beside-replacement.md): fixed
 - [A recovery discarded the records of lost homes that had returned](bugs/recovery/recovery-ignores-returned-home.md): fixed
@@ -553,6 +572,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/restart
 
+- [Consecutive pauses of single nodes stopped all requests](bugs/restart/consecutive-pauses-stop-all-requests.md): fixed
 - [A failed upgrade of the last node ends the rollback of all others](bugs/restart/failed-last-upgrade-blocks-rollback.md): open
 - [Two late handshakes closed both connections, and a write was refused](bugs/restart/late-handshakes-close-both-connections.md): fixed
 - [A delete ruled out the late `--moved` of two copied homes](bugs/restart/late-move-fails-after-delete.md): fixed
@@ -561,6 +581,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Two seeds fail P9 after a catch-up on a full disk](bugs/restart/omission-outlasts-a-full-disk.md): fixed
 - [After partial restarts, the cluster did not form without its seed](bugs/restart/partial-restart-forgets-addresses.md): fixed
 - [A copy of a disk that voted on some replica sets was no evidence against its original](bugs/restart/partly-voting-copy-is-exempt.md): fixed
+- [Two pauses beside a broken link stopped all requests](bugs/restart/pause-beside-broken-link-stops-all-requests.md): fixed
 - [A connection reset restarts the timeout for a missing witness](bugs/restart/reset-restarts-the-witness-timeout.md): open
 - [A node that restarts at an address that cannot reach a co-replica does not vote](bugs/restart/restart-at-blocked-address-does-not-vote.md): open
 - [A restart beside a home with blocked TCP left two healthy homes without a quorum](bugs/restart/restart-beside-blocked-home.md): fixed
@@ -574,6 +595,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A started snapshot made the intact node give up its disk](bugs/restart/snapshot-discredits-intact-node.md): fixed
 - [A stopping node logs a stack trace for a connection that it has just accepted](bugs/restart/stopping-node-logs-a-rejected-connection.md): fixed
 - [A suspended machine detected no pause](bugs/restart/suspended-machine-detects-no-pause.md): fixed
+- [Two stepped clocks block cut-offs](bugs/restart/two-stepped-clocks-block-cutoffs.md): open
 
 ## bugs/review
 
@@ -750,3 +772,4 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A reset that timed out erased later readings](bugs/versions/timed-out-reset-erases-saved-writes.md): superseded by versions
 - [A timed-out write appears after a delete](bugs/versions/timed-out-write-survives-delete.md): open
 - [A reset during an upgrade could erase later writes](bugs/versions/unsealed-reset-during-upgrade.md): superseded by versions
+- [During an upgrade, a home refused correct times after the clocks were corrected forward](bugs/versions/upgraded-home-keeps-stale-clocks.md): fixed

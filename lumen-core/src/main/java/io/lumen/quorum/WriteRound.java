@@ -132,10 +132,13 @@ public final class WriteRound extends Round {
         != 0;
   }
 
-  /** A read can replace the vote, so a home may take only a little longer than the quorum did. */
+  /**
+   * A read and its write-back can replace the vote, and take two more rounds like the quorum's. So
+   * the vote is awaited for that long, which adds no load to homes that are all slow.
+   */
   private boolean tryAwaitFurtherVote() {
     long elapsedNanos = homes.getRefreshNanos() - startNanos;
-    maxLagNanos = Math.min(maxLagNanos, elapsedNanos + Coordinator.STALL_NANOS);
+    maxLagNanos = Math.min(maxLagNanos, 3 * elapsedNanos + Coordinator.STALL_NANOS);
     return expectsFurtherVote();
   }
 

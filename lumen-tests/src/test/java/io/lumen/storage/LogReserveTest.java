@@ -64,13 +64,13 @@ class LogReserveTest {
   void fullDiskTakesOverwritesAfterRunsWithRandomSizes(int seed) {
     var harness = new StoreHarness(seed);
     for (int run = 0; run < 3; run++) {
-      int minSegmentBytes = 32 * KIB << harness.random.nextInt(3);
+      int minSegmentBytes = (32 * KIB) << harness.random.nextInt(3);
       harness.config =
           new StorageConfig(
               64 << 20,
               4 * KIB,
               false,
-              64 * KIB << harness.random.nextInt(3),
+              (64 * KIB) << harness.random.nextInt(3),
               minSegmentBytes,
               minSegmentBytes << harness.random.nextInt(4),
               false);

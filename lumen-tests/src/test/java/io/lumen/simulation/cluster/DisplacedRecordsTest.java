@@ -98,7 +98,7 @@ class DisplacedRecordsTest {
             long writtenBytes = store.getWrittenBytes();
             assertThat(writtenBytes - writtenBytesByStore.getOrDefault(store, writtenBytes))
                 .as("the size of a commit")
-                .isLessThan(2 * store.getCommitBufferBytes());
+                .isLessThan(2L * store.getCommitBufferBytes());
             writtenBytesByStore.put(store, writtenBytes);
           }
           return condition.getAsBoolean();

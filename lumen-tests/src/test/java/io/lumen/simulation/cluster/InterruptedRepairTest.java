@@ -12,7 +12,6 @@ import io.lumen.simulation.FrameRule;
 import io.lumen.storage.StorageConfig;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -116,9 +115,12 @@ class InterruptedRepairTest extends RawRecordFixture {
         second++) {
       interruption.accept(second);
       for (int index = 0; index < 10; index++) {
-        var _ =
-            CompletableFuture.supplyAsync(
-                () -> client.router().readEach(readKeys), client.thread()::execute);
+        client
+            .thread()
+            .execute(
+                () -> {
+                  var _ = client.router().readEach(readKeys);
+                });
         cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
       }
     }
