@@ -99,7 +99,7 @@ final class Relays {
       int newIndex = RelayGrid.computeNextRowSet(oldIndex, sets.length);
       ReplicaSetQueues next = sets[newIndex];
       long lateCount = activeSets.stream().filter(set -> set.isLateRelay(nowNanos)).count();
-      if ((next == null || !next.state.isSaturated(nowNanos))
+      if ((next == null || !next.isCongested(nowNanos))
           && !relay.state.hasUntriedHomes()
           && 2 * lateCount <= RelayGrid.computeWidth(sets.length)
           && tryBypass(oldIndex, nowNanos)) {

@@ -1,6 +1,7 @@
 package io.lumen.routing;
 
 import io.lumen.network.SendWindow;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,15 @@ final class ReplicaSetQueues {
     return RELAYED_KINDS.stream()
         .map(this::findQueue)
         .anyMatch(queue -> queue != null && queue.isWaiting(nowNanos));
+  }
+
+  /**
+   * Returns whether these homes are saturated and a queue still waits for them. Records that a late
+   * relay hands back are old when they arrive, which alone looks like saturation.
+   */
+  boolean isCongested(long nowNanos) {
+    return state.isSaturated(nowNanos)
+        && Arrays.stream(queues).anyMatch(queue -> queue != null && queue.isWaiting(nowNanos));
   }
 
   boolean hasQueue(OperationKind kind) {
