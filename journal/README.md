@@ -113,6 +113,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## measurements
 
 - [What the correctness fixes cost on the hot path](measurements/cost-of-fixes.md): current
+- [What the first fixes after 0.4.0 cost](measurements/cost-of-the-first-fixes-after-0.4.0.md): current
 - [Times and costs of failure detection](measurements/failure-detection.md): current
 - [Load, checking and faults on real processes](measurements/fault-tests.md): current
 - [Earlier figures of large clusters](measurements/fleet-earlier-figures.md): superseded by fleet
@@ -483,6 +484,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A sender stayed with a slow coordinator, and refused writes that had two healthy homes](bugs/overload/slow-coordinator-keeps-traffic.md): fixed
 - [Beside a dead home, goodput is 70% of a slow disk's capacity](bugs/overload/slow-disk-beside-dead-home-loses-goodput.md): open
 - [A slow rack uplink failed requests whose keys have two healthy homes](bugs/overload/slow-rack-uplink-fails-requests.md): fixed
+- [A slow relay was replaced only after 4 s, and writes failed](bugs/overload/slow-relay-is-replaced-late.md): fixed
 - [One slow replica set blocked a client's writes to the others](bugs/overload/slow-set-blocks-producer.md): open
 - [Bursts of errors that were never traced](bugs/overload/untraced-error-bursts.md): current
 

@@ -12,6 +12,8 @@ Each tester is a model. Each worked for 20 to 45 minutes on three or four shared
 | The sink's fixes | 1a61cf43 | 4, all new | An upgrade on Kafka 3.6.0; 198,130 keys through unclean elections |
 | Gateways, outcomes, repair | 03174393 | 5, of which 4 new | 1.36 M events with 21 faults, with only the known `DBSIZE` bug; pipelines of mixed sizes, also beside nodes of 0.4.0; convergence in 281 s and erasure in 305 s under link resets |
 | Cut-offs, clocks, import | 98e510b2 | 8, of which 4 new | A rolling upgrade over four days; a table at 98% of the limit |
+| Storage, counts | 98e510b2 | 2, both new and open | Full disks of 0.4.0 through an upgrade; power cuts inside a split batch; 21,000 counts under inserts and faults |
+| The lease, pauses | 66d35357 | 6, of which 3 new; 2 are open | 203,000 writes through 63 faults; blocked UDP; the rise to level 5 |
 
 The fixes of the testers' finds in the later rows have had no tester of their own.
 
@@ -27,22 +29,33 @@ They were by reading, by a tester who had not written them. All were as strict, 
 | The script `silent-list-trusts-lost-write` | Acceptable; it hides that `METER.SILENTCOUNT` took over 12 s to time out. | |
 | The script `alert-remedy-cancels-daily-cutoff` | Valid; it no longer covers a retried cut-off. | |
 | `CutoffTest.takesADailyCutoffUnless...`, `MirrorTarget` | Valid; the first asserts no early warning, and the second cannot show refusals after a clock step. | |
+| `ReplicaChecker` | Looser for a valid reason, but it trusts the product's `mayRefuseRecovery`. | |
+| `RouterTarget.deleteCurrent` | Weaker: it accepted the refusal without a recovery. | It requires one. |
+| `CutoffClockTest`, `CutoffScript.advanceWallClock` | They hide clock steps from the pause detector. | One expected-to-fail case; the timeouts after a step of all clocks have none. |
+| The proof for a rollback with all witnesses down | It holds. | Still listed as a bug |
+| The proof for a memory snapshot with a live witness | It holds only for narrower cases than its test. | Listed as a bug |
+| The key digest of `DBSIZE`, which crafted keys can defeat | A choice, and no limit | |
 | The sink's limit "the log starts at the committed offset" | It holds. | |
 | The sink's limit "an earlier compaction" | Not proved | It is listed as an open bug. |
+
+Nobody has reviewed the tests that the second round of fixes changed: in `SinkRebalanceTest`, `SinkIsolationTest`, `CutoffClockTest`, `CutoffMoveTest`, `CutoffIT` and `ImportTimeTest`, and one case of `MemorySnapshotTest` that became expected to fail.
 
 ## Leads that nobody has reproduced
 
 **Could lose data or answer wrongly:**
 - After an outage of all nodes beyond a cut-off's closing time, it closes at once, before Kafka delivers the backlog. After a failover, the first site closes its cut-off from the feed, which skips versions.
 - A home that abstains at a listing, with a clock over 36 hours ahead, stays out after the correction. One lost disk then fails the cut-off.
-- `verify`, `check-stop` and `remove` do not look at the copies of closed cut-offs. A directory that missed a recovery drops its closed ones.
-- `FutureTimeRepair.adoptEarlierTimes` compares only versions. In racks of two, one fast node in each of two racks moves the third rack's arrival stamps.
+- `verify`, `check-stop` and `remove` do not look at the copies of closed cut-offs. A directory that missed a recovery, lost its identity file or was evicted drops its closed ones.
+- In racks of two, one fast node in each of two racks moves the third rack's arrival stamps.
 - `--time-format` takes a 13-digit counter for Unix milliseconds.
 - A `Lumen-Time` trailer of a chunked `PUT`, and the header `Lumen_Generation`, are ignored.
 - With a producer's clock two days behind, the sink rejects a correct generation. A dead letter with a timestamp of 1970 expires at once.
 - A resumed pull covers no missed delete, so links that keep failing can delay an erasure on a node with few writes.
 
 **Availability:**
+- After values shrink, a catch-up of a full node omitted 21 to 25% of the keys with its table at 70%, in 2 of 2 runs; 0.4.0 had all. Repair ended that within 20 s. A rolling restart of large tables may rely on it.
+- A batch that an open cut-off splits blocks its home's later writes. After one value of 64 KiB, a parallel phase takes only 128 records.
+- `RingLease` asks the same first 8 pending members over TCP in each retry. A cut-off group whose ring is still at level 4 never loses its lease.
 - `RingFetcher` (5 s), `EpochConfirmation` (800 ms), `Locator` (1 s) and a new TLS client's timeout do not allow the documented one-way delay of 500 ms. With a round trip above 40 ms, catch-ups and copies run at their minimum rate.
 - One timed-out key beside two full homes makes the feed repeat every key in each round.
 - A closing that waits for a stopped home delays all later ones, whose open spaces the capacity formula omits. A cluster of 0.4.0 with more kept cut-offs than the heap quota allows may fail each new one.

@@ -6,6 +6,6 @@ Status: fixed. No release had it.
 
 **Cause.** The wait for the third vote ended when that home was silent. A home that is late, but keeps answering, never is.
 
-**Fix.** It ends when the home's oldest request is 100 ms older than the quorum took. A read then decides.
+**Fix.** It ends when the home's oldest request is older than three times what the quorum took, plus 100 ms. A read then decides. Without that factor, the reads [cost overloaded homes 1.3% of their goodput](../../measurements/cost-of-the-first-fixes-after-0.4.0.md).
 
 **Test.** `QuorumOutcomeTest.aLaggingThirdHomeIsNotAwaited`.

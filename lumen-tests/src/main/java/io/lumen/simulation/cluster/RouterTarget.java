@@ -7,7 +7,9 @@ import io.lumen.client.RecordList;
 import io.lumen.history.LifeCycleLoad;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.SilenceFilter;
+import io.lumen.ring.ForcedEpoch;
 import io.lumen.ring.PartitionRange;
+import io.lumen.ring.Ring;
 import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.Router;
 import java.util.Map;
@@ -40,9 +42,15 @@ record RouterTarget(Router router, Consumer<RecordList> writeListener)
         // The checkers then require that the refused delete has no effect.
         .exceptionallyCompose(
             failure ->
-                LumenException.unwrap(failure) instanceof LifeCycleException
+                LumenException.unwrap(failure) instanceof LifeCycleException && hasRecovered()
                     ? CompletableFuture.completedFuture(Outcome.UNAVAILABLE)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private boolean hasRecovered() {
+    Ring ring = router.getEnvironment().directory().getRing();
+    return ring != null
+        && ring.getMetadata().forcedEpochs().stream().anyMatch(ForcedEpoch::isRecoveryEnd);
   }
 
   @Override

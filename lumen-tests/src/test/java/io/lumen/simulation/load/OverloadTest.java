@@ -94,12 +94,16 @@ class OverloadTest extends OverloadFixture {
         .isGreaterThanOrEqualTo(0.7 * capacity);
   }
 
-  /** The two CPU-limited homes also serve reads, and coordinate until the senders leave them. */
+  /**
+   * The two CPU-limited homes also serve reads, and coordinate until the senders leave them. One
+   * run varies by 7%, and the mean of 80 by under 1%.
+   */
   @Test
   void eightForwardingNodesGetMostOfTheCapacityOfSlowHomes() {
     double capacity = 0.2 * CAPACITY;
 
-    assertThat(measureMeanGoodputOfEightNodes(2, capacity)).isGreaterThanOrEqualTo(0.8 * capacity);
+    assertThat(measureMeanGoodputOfEightNodes(2, capacity, 80))
+        .isGreaterThanOrEqualTo(0.8 * capacity);
   }
 
   /** The measurement includes the seconds in which the senders still leave their coordinators. */
@@ -107,11 +111,13 @@ class OverloadTest extends OverloadFixture {
   void eightForwardingNodesGetOverHalfOfTheCapacityOfThreeSlowHomes() {
     double capacity = 0.2 * CAPACITY;
 
-    assertThat(measureMeanGoodputOfEightNodes(3, capacity)).isGreaterThanOrEqualTo(0.6 * capacity);
+    assertThat(measureMeanGoodputOfEightNodes(3, capacity, 10))
+        .isGreaterThanOrEqualTo(0.6 * capacity);
   }
 
-  private static double measureMeanGoodputOfEightNodes(int slowHomeCount, double capacity) {
-    return LongStream.rangeClosed(1, 10)
+  private static double measureMeanGoodputOfEightNodes(
+      int slowHomeCount, double capacity, int seedCount) {
+    return LongStream.rangeClosed(1, seedCount)
         .mapToDouble(seed -> measureGoodputOfEightNodes(seed, slowHomeCount, capacity))
         .average()
         .orElseThrow();
