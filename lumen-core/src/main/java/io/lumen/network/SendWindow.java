@@ -15,8 +15,10 @@ public final class SendWindow {
   /** A smaller packet costs a node much more than its records do. */
   public static final int EFFICIENT_PACKET_BYTES = 16 << 10;
 
-  /** An upper bound of a full frame of small records. */
-  private static final int FULL_FRAME_BYTES = 64 << 10;
+  /** The range of the size of a full frame of small records. */
+  private static final int MIN_FULL_FRAME_BYTES = 60 << 10;
+
+  private static final int MAX_FULL_FRAME_BYTES = 64 << 10;
 
   /**
    * Equally slow homes stay near their credit. Only one that is slower than a quorum exceeds this.
@@ -156,8 +158,8 @@ public final class SendWindow {
     // A credit below two full frames is sent as a full frame and a smaller one. The answer to the
     // smaller one must permit a send too, or its credit would be unused for a round trip.
     int requiredBytes =
-        creditBytes > FULL_FRAME_BYTES
-            ? Math.min(creditBytes / 2, creditBytes - FULL_FRAME_BYTES)
+        creditBytes > MAX_FULL_FRAME_BYTES && pendingBytes >= MIN_FULL_FRAME_BYTES
+            ? Math.min(creditBytes / 2, creditBytes - MAX_FULL_FRAME_BYTES)
             : creditBytes / 2;
     int minBytes = Math.max(requiredBytes, Math.min(creditBytes, EFFICIENT_PACKET_BYTES));
     return availableBytes >= Math.min(waitingBytes, minBytes) ? (int) availableBytes : 0;

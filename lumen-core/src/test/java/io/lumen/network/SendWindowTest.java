@@ -14,8 +14,9 @@ class SendWindowTest {
     "128000, 61600, 66400",
     // The remainder is smaller than an efficient packet.
     "70000, 61600, 0",
-    // More than a full frame is unanswered, or the credit is below one, so half is required.
+    // More or less than a full frame is unanswered, so half is required.
     "105000, 70000, 0",
+    "105000, 55000, 0",
     "60000, 31000, 0",
     "400000, 201000, 0",
     "400000, 200000, 200000"
