@@ -487,6 +487,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A slow relay was replaced only after 4 s, and writes failed](bugs/overload/slow-relay-is-replaced-late.md): fixed
 - [One slow replica set blocked a client's writes to the others](bugs/overload/slow-set-blocks-producer.md): open
 - [Bursts of errors that were never traced](bugs/overload/untraced-error-bursts.md): current
+- [A client with a credit below two frames got a smaller share](bugs/overload/unused-credit-reduces-client-share.md): fixed
 
 ## bugs/recovery
 

@@ -28,7 +28,10 @@ Eight gateways overwrite 1,000 keys at four times the capacity of 2,000 writes/s
 | Reading once it lags by three times the quorum's time, plus 100 ms | 90 | 1,640 |
 
 So true outcomes cost about 1.3% here. `OverloadTest.eightForwardingNodesGetMostOfTheCapacityOfSlowHomes` requires a mean of 1,600, and took it from 10 seeds, with a standard error of 35.
-Any change of the event order therefore failed it in about one case of eight; seeds 1 to 10 now give 1,576. It takes seeds 1 to 80, with the same limit.
+Any change of the event order therefore failed it in about one case of eight; seeds 1 to 10 now give 1,576. It takes seeds 1 to 80, with the same limit, and they give 1,629.
+That count was chosen after the failure, and must stay fixed. A developer who did not write the change found it as strict: a true mean of 1,570 passes in under 1% of the event orders, instead of 19%.
+
+The new order also failed two tests that have one seed. Both showed real faults: [a late replacement of a relay](../bugs/overload/slow-relay-is-replaced-late.md), and [unused credit](../bugs/overload/unused-credit-reduces-client-share.md).
 
 ## Upgrade
 
