@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** A line counted as processed once it was written, and a pipe holds about 900.
 
 **Fix.** `FeedFollower` takes a mark of the consumer's output with each checkpoint, and stores the checkpoint once the mark is reached. For a pipe, that is when its unread bytes (`FIONREAD`) are all later than the mark. A file is synced first.
-A second tester showed the same loss with a socket pair as the output (`watch-cursor-passes-socket-output`), which `SIOCOUTQ` now covers.
+A second tester showed the same loss with a socket pair as the output (`watch-cursor-passes-socket-output`), which `SIOCOUTQ` now covers. That alone failed the script: a peer that closes discards its unread bytes, so a hang-up also holds the cursor back.
 
 **Rejected.** Waiting after each page until the pipe is empty: a dead reader never empties it, and only a write reports that.
 

@@ -57,11 +57,15 @@ final class StandardOutput {
     return countQueuedBytes(DESCRIPTOR) <= laterLength;
   }
 
-  /** Returns at least the bytes that the kernel holds for the reader of a pipe or a socket. */
+  /** Returns at least the bytes that the reader of a pipe or a socket has not taken. */
   static int countQueuedBytes(int descriptor) throws IOException {
     return switch ((int) Files.getAttribute(getPath(descriptor), "unix:mode") & FILE_TYPE_MASK) {
       case S_IFIFO -> queryInteger(descriptor, FIONREAD);
-      case S_IFSOCK -> queryInteger(descriptor, SIOCOUTQ);
+      case S_IFSOCK -> {
+        int byteCount = queryInteger(descriptor, SIOCOUTQ);
+        // A peer that closes discards its unread bytes, so that check must follow the count.
+        yield hasPeerClosed(descriptor) ? Integer.MAX_VALUE : byteCount;
+      }
       default -> 0;
     };
   }
@@ -70,13 +74,30 @@ final class StandardOutput {
     return Path.of("/proc/self/fd/" + descriptor);
   }
 
-  private static int queryInteger(int descriptor, long request) throws IOException {
+  /** With no events requested, poll reports only an error or a hang-up. */
+  private static boolean hasPeerClosed(int descriptor) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment pollDescriptor = arena.allocateFrom(JAVA_INT, descriptor, 0);
+      MethodHandle poll =
+          findFunction("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+      return (int) poll.invokeExact(pollDescriptor, 1L, 0) != 0;
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call poll", e);
+    }
+  }
+
+  private static MethodHandle findFunction(
+      String name, FunctionDescriptor signature, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
+  }
+
+  private static int queryInteger(int descriptor, long request) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment value = arena.allocate(JAVA_INT);
       MethodHandle ioctl =
-          linker.downcallHandle(
-              linker.defaultLookup().findOrThrow("ioctl"),
+          findFunction(
+              "ioctl",
               FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS),
               Linker.Option.firstVariadicArg(2));
       if ((int) ioctl.invokeExact(descriptor, request, value) == 0) {

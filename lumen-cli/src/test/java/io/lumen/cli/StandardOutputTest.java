@@ -35,7 +35,11 @@ class StandardOutputTest {
         consumer.read(ByteBuffer.allocate(LINE_BYTES));
 
         assertThat(StandardOutput.countQueuedBytes(output.intValue())).isZero();
+        output.write(ByteBuffer.allocateDirect(LINE_BYTES), 0, LINE_BYTES);
       }
+      assertThat(StandardOutput.countQueuedBytes(output.intValue()))
+          .as("after the peer has closed without reading")
+          .isGreaterThanOrEqualTo(LINE_BYTES);
     } finally {
       output.close();
     }
