@@ -118,6 +118,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Load, checking and faults on real processes](measurements/fault-tests.md): current
 - [Earlier figures of large clusters](measurements/fleet-earlier-figures.md): superseded by fleet
 - [The fleet: 300 machines, 1,000 nodes, one billion records](measurements/fleet.md): current
+- [The fleets after 0.4.0](measurements/fleets-after-0.4.0.md): current
 - [Flow control on real processes](measurements/flow-control-runs.md): current
 - [Import before and after the fixes of its times](measurements/import-with-times.md): current
 - [Independent check of release 0.4.0](measurements/independent-check-0.4.0.md): current
@@ -606,6 +607,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/reviews
 
+- [The browser's driver can take a port that a test has reserved](bugs/reviews/browser-takes-a-reserved-port.md): fixed
 - [Contradictions in the manual of 0.2.0](bugs/reviews/contradictions.md): current
 - [Design review](bugs/reviews/design-review.md): current
 - [Testers' leads on the gateways, the Java client and the sink](bugs/reviews/leads-clients.md): current

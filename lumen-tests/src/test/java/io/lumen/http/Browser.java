@@ -3,6 +3,7 @@ package io.lumen.http;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.security.auth.module.UnixSystem;
+import io.lumen.cluster.FreePorts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,8 +42,11 @@ public final class Browser implements AutoCloseable {
     if (new UnixSystem().getUid() == 0) {
       options.addArguments("--no-sandbox");
     }
+    // By default, Selenium takes any unbound port, even that of a node which is about to start.
     var service =
-        new ChromeDriverService.Builder().usingDriverExecutable(findProgram("chromedriver"));
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(findProgram("chromedriver"))
+            .usingPort(FreePorts.reserve(1));
     driver = new ChromeDriver(service.build(), options);
   }
 
