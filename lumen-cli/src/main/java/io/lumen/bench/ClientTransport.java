@@ -34,6 +34,11 @@ public final class ClientTransport implements Transport {
   }
 
   @Override
+  public void addErrorCauses(ErrorCauses causes) {
+    client.countFailures().forEach(causes::addFailures);
+  }
+
+  @Override
   public void close() {
     client.close();
   }

@@ -48,6 +48,8 @@ final class ConnectionPool implements AutoCloseable {
 
   private record Entry(InetSocketAddress address, PipelinedConnection connection) {}
 
+  final ErrorCauses errorCauses = new ErrorCauses();
+
   private final Protocol protocol;
   private final boolean isAutoPipelining;
   private final Duration timeout;
@@ -124,7 +126,7 @@ final class ConnectionPool implements AutoCloseable {
   /** Appends or replaces the entry at {@code index}; the future says whether it became ready. */
   private CompletableFuture<Boolean> connect(int index, InetSocketAddress address) {
     var channel = new NioSocketChannel();
-    var connection = new PipelinedConnection(channel, isAutoPipelining);
+    var connection = new PipelinedConnection(channel, address, isAutoPipelining);
     if (index == entries.size()) {
       entries.add(new Entry(address, connection));
     } else {
@@ -210,10 +212,13 @@ final class ConnectionPool implements AutoCloseable {
    */
   CompletableFuture<List<Object>> send(
       int requestCount,
+      int recordsPerRequest,
       int byteCount,
       IntFunction<@Nullable PipelinedConnection> router,
       ObjIntConsumer<ByteBuf> encoder) {
     if (requestCount == 0 || pendingBytes.get() > LoadWorker.MAX_PENDING_BYTES) {
+      errorCauses.addLocal(
+          "pool_full", Outcome.OVERLOADED, (long) requestCount * recordsPerRequest);
       return CompletableFuture.completedFuture(
           Collections.nCopies(requestCount, Outcome.OVERLOADED));
     }
@@ -226,10 +231,18 @@ final class ConnectionPool implements AutoCloseable {
             int requestIndex = index;
             PipelinedConnection connection = router.apply(index);
             if (connection == null) {
+              errorCauses.addLocal("no_connection", Outcome.UNAVAILABLE, recordsPerRequest);
               replies.setReply(index, Outcome.UNAVAILABLE);
             } else {
               encoder.accept(
-                  connection.addRequest(reply -> replies.setReply(requestIndex, reply)), index);
+                  connection.addRequest(
+                      reply -> {
+                        if (reply instanceof Outcome) {
+                          errorCauses.addUnanswered(connection.addressText, recordsPerRequest);
+                        }
+                        replies.setReply(requestIndex, reply);
+                      }),
+                  index);
               usedConnections.add(connection);
             }
           }

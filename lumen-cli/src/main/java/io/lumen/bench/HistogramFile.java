@@ -17,11 +17,13 @@ import org.HdrHistogram.HistogramLogWriter;
 
 /**
  * Stores a {@link LatencyLog} as an HdrHistogram interval log. Values are microseconds, timestamps
- * are Unix seconds, and a tag is {@code SERIES/write|read/OUTCOME}. The last line is a comment with
- * the length of the measured interval, so a truncated file is rejected.
+ * are Unix seconds, and a tag is {@code SERIES/write|read/OUTCOME}. Comments hold the {@link
+ * ErrorCauses}. The last line is a comment with the length of the measured interval, so a truncated
+ * file is rejected.
  */
 public final class HistogramFile {
   private static final String TRAILER_PREFIX = "[MeasuredSeconds: ";
+  private static final String CAUSE_PREFIX = "ErrorCause ";
   private static final String WRITE = "write";
 
   private HistogramFile() {}
@@ -37,6 +39,9 @@ public final class HistogramFile {
           writeSeries(writer, name + "/" + WRITE, series, true);
           writeSeries(writer, name + "/read", series, false);
         });
+    log.errorCauses
+        .getCounts()
+        .forEach((name, count) -> writer.outputComment(CAUSE_PREFIX + count + " " + name));
     writer.outputComment(TRAILER_PREFIX + log.measuredSeconds + "]");
     if (stream.checkError()) {
       throw new IOException("Cannot write the histogram file");
@@ -66,7 +71,12 @@ public final class HistogramFile {
       throw new IOException(file + " is truncated, or was not written by bench --histogram");
     }
     var log = new LatencyLog();
-    try (var reader = new HistogramLogReader(file.toFile())) {
+    try (var reader = new HistogramLogReader(file.toFile());
+        Stream<String> lines = Files.lines(file, ISO_8859_1)) {
+      lines
+          .filter(line -> line.startsWith("#" + CAUSE_PREFIX))
+          .map(line -> line.split(" ", 3))
+          .forEach(fields -> log.errorCauses.addCount(fields[2], Long.parseLong(fields[1])));
       log.measuredSeconds =
           Double.parseDouble(
               lastLine.substring(1 + TRAILER_PREFIX.length(), lastLine.length() - 1));

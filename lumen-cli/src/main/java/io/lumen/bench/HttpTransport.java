@@ -83,7 +83,7 @@ public final class HttpTransport implements Transport {
 
   @Override
   public CompletableFuture<List<Outcome>> write(RecordList records) {
-    return postBatch("batchPut", encodeBody(records, true), PutResponse.class)
+    return postBatch("batchPut", records.size(), encodeBody(records, true), PutResponse.class)
         .thenApply(PutResponse::outcomes);
   }
 
@@ -92,13 +92,15 @@ public final class HttpTransport implements Transport {
     if (keys.size() == 0) {
       return CompletableFuture.completedFuture(new RecordList());
     }
-    return postBatch("batchGet", encodeBody(keys, false), GetResponse.class)
+    return postBatch("batchGet", keys.size(), encodeBody(keys, false), GetResponse.class)
         .thenApply(response -> toAnswers(keys, response));
   }
 
-  private <T> CompletableFuture<T> postBatch(String method, byte[] body, Class<T> responseType) {
+  private <T> CompletableFuture<T> postBatch(
+      String method, int recordCount, byte[] body, Class<T> responseType) {
     return pool.send(
             1,
+            recordCount,
             body.length,
             _ -> pool.chooseNext(),
             (output, _) -> encodeRequest(method, body, output))
@@ -173,6 +175,11 @@ public final class HttpTransport implements Transport {
       }
     }
     return answers;
+  }
+
+  @Override
+  public void addErrorCauses(ErrorCauses causes) {
+    causes.addCauses(pool.errorCauses);
   }
 
   @Override

@@ -1,9 +1,7 @@
 package io.lumen.bench;
 
-import io.lumen.protocol.Outcome;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,6 +28,9 @@ public final class LatencyLog {
   /** All operations that were sent, by the time of their answer. */
   final IntervalSeries answered = getSeries("answered");
 
+  /** Of the entire run. */
+  final ErrorCauses errorCauses = new ErrorCauses();
+
   /** The divisor of the rates. */
   double measuredSeconds;
 
@@ -46,6 +47,7 @@ public final class LatencyLog {
   /** Adds the log of a concurrent run. */
   public void addLog(LatencyLog other) {
     other.seriesByName.forEach((name, series) -> getSeries(name).addSeries(series));
+    errorCauses.addCauses(other.errorCauses);
     measuredSeconds = Math.max(measuredSeconds, other.measuredSeconds);
   }
 
@@ -60,13 +62,11 @@ public final class LatencyLog {
     report.put("reads_per_second", sum.getReads().getSuccessCount() / measuredSeconds);
     sum.describeLatency("", report);
     report.put("error_count", sum.getErrorCount());
-    for (Outcome outcome : List.of(Outcome.UNAVAILABLE, Outcome.OVERLOADED, Outcome.TIMEOUT)) {
-      report.put(
-          outcome.name().toLowerCase(Locale.ROOT) + "_count",
-          sum.getWrites().getCount(outcome) + sum.getReads().getCount(outcome));
-    }
+    sum.describeErrors("", report);
     report.put("stale_generation_count", warmupSum.getStaleCount() + sum.getStaleCount());
     report.put("warmup_error_count", warmupSum.getErrorCount());
+    warmupSum.describeErrors("warmup_", report);
+    errorCauses.describeCauses(report);
     return report;
   }
 
@@ -91,6 +91,7 @@ public final class LatencyLog {
     row.put("write_p99_ms", due.getWrites().getPercentileMillis(99));
     row.put("read_p99_ms", due.getReads().getPercentileMillis(99));
     row.put("error_count", due.getErrorCount());
+    due.describeErrors("", row);
     return row;
   }
 

@@ -118,6 +118,7 @@ public final class LoadRun implements AutoCloseable {
     }
     finished.join();
     collectLogs(recorders);
+    transports.forEach(transport -> transport.addErrorCauses(log.errorCauses));
   }
 
   private CompletableFuture<?> startClient(

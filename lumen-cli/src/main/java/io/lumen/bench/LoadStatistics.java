@@ -2,6 +2,8 @@ package io.lumen.bench;
 
 import io.lumen.protocol.Outcome;
 import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.PackedHistogram;
@@ -98,6 +100,14 @@ public final class LoadStatistics {
   void add(LoadStatistics other) {
     other.writes.histograms.forEach(writes::addHistogram);
     other.reads.histograms.forEach(reads::addHistogram);
+  }
+
+  void describeErrors(String prefix, Map<String, Object> report) {
+    for (Outcome outcome : List.of(Outcome.UNAVAILABLE, Outcome.OVERLOADED, Outcome.TIMEOUT)) {
+      report.put(
+          prefix + outcome.name().toLowerCase(Locale.ROOT) + "_count",
+          writes.getCount(outcome) + reads.getCount(outcome));
+    }
   }
 
   void describeLatency(String prefix, Map<String, Object> report) {

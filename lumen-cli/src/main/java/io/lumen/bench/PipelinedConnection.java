@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
 final class PipelinedConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_BUFFERED_BYTES = 64 << 10;
+
+  final String addressText;
 
   private final Channel channel;
   private final boolean isAutoPipelining;
@@ -34,7 +37,8 @@ final class PipelinedConnection extends ChannelInboundHandlerAdapter {
    * With {@code isAutoPipelining}, requests accumulate while earlier ones are unanswered, and then
    * leave together, as in the ioredis feature of that name.
    */
-  PipelinedConnection(Channel channel, boolean isAutoPipelining) {
+  PipelinedConnection(Channel channel, InetSocketAddress address, boolean isAutoPipelining) {
+    addressText = address.getHostString() + ":" + address.getPort();
     this.channel = channel;
     this.isAutoPipelining = isAutoPipelining;
   }

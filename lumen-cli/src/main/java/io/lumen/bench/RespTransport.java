@@ -60,6 +60,7 @@ public final class RespTransport implements Transport {
     return pool.send(
             1,
             0,
+            0,
             pool::findReady,
             (output, _) -> RespCodec.encodeCommand(output, "CLUSTER", "SLOTS"))
         .thenComposeAsync(replies -> updateSlots(replies.getFirst()), pool.getEventLoop());
@@ -85,6 +86,7 @@ public final class RespTransport implements Transport {
     if (routing != Routing.ANY_NODE || recordCount == 0) {
       return pool.send(
           recordCount,
+          1,
           records.getByteCount(),
           index -> findOwner(records, index),
           (output, index) ->
@@ -92,6 +94,7 @@ public final class RespTransport implements Transport {
     }
     return pool.send(
             1,
+            recordCount,
             records.getByteCount(),
             _ -> pool.chooseNext(),
             (output, _) -> RespCodec.encodeRecords(output, batchCommand, records, 0, recordCount))
@@ -147,6 +150,11 @@ public final class RespTransport implements Transport {
 
   private static int toInt(Object reply) {
     return Integer.parseInt(RespCodec.toText(reply));
+  }
+
+  @Override
+  public void addErrorCauses(ErrorCauses causes) {
+    causes.addCauses(pool.errorCauses);
   }
 
   @Override

@@ -35,6 +35,7 @@ final class StatisticsRecorder implements BatchListener {
 
   /** Records operations that were due but never sent, as misses. */
   synchronized void recordUnsent(boolean isWrite, long dueNanos, long count) {
+    log.errorCauses.addLocal("never_sent", Outcome.OVERLOADED, count);
     getDueInterval(dueNanos)
         .getOperations(isWrite)
         .record(Outcome.OVERLOADED, schedule.timeoutNanos(), count);

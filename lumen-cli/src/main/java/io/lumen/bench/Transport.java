@@ -17,6 +17,9 @@ public interface Transport extends AutoCloseable {
   /** Reads the keys; the future has one record for each, or fails with {@link LumenException}. */
   CompletableFuture<RecordList> read(RecordList keys);
 
+  /** Adds the causes of all its failures so far to {@code causes}. */
+  default void addErrorCauses(ErrorCauses causes) {}
+
   @Override
   void close();
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.protocol.Outcome;
+import io.lumen.quorum.Failure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -57,6 +58,26 @@ class HistogramFileTest {
     LatencyLog reread = HistogramFile.readLog(writeFile(merged));
     assertThat(reread.createReport()).isEqualTo(expected.createReport());
     assertThat(reread.createTimeline()).hasSize(5).isEqualTo(expected.createTimeline());
+  }
+
+  @Test
+  void mergedFilesCountLocalRefusalsApartFromRemoteErrors() throws IOException {
+    var part = new LatencyLog();
+    part.errorCauses.addLocal("never_sent", Outcome.OVERLOADED, 1);
+    part.errorCauses.addFailures(
+        new Failure(true, Outcome.OVERLOADED, Failure.Stage.UNSENT, 7, null), 10);
+    part.errorCauses.addFailures(
+        new Failure(false, Outcome.TIMEOUT, Failure.Stage.RELAYED, 7, "node 1"), 100);
+    var merged = HistogramFile.readLog(writeFile(part));
+    merged.addLog(HistogramFile.readLog(writeFile(part)));
+
+    assertThat(merged.createReport())
+        .containsEntry("local_refusal_count", 22L)
+        .containsEntry(
+            "local_errors", Map.of("never_sent/OVERLOADED", 2L, "unsent_write/OVERLOADED", 20L))
+        .containsEntry("remote_errors", Map.of("relayed_read/TIMEOUT", 200L))
+        .containsEntry("errors_by_node", Map.of("node 1", 200L))
+        .containsEntry("errors_by_replica_set", Map.of("7", 220L));
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.Versions;
+import io.lumen.quorum.Failure;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -577,6 +579,16 @@ public final class LumenClient implements AutoCloseable {
   /** Returns the outcomes and latencies of this client's calls so far. */
   public ClientStatistics getStatistics() {
     return submitter.getStatistics();
+  }
+
+  /**
+   * Returns how many records have failed, by cause.
+   *
+   * @hidden
+   */
+  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
+  public Map<Failure, Long> countFailures() {
+    return submitter.countFailures();
   }
 
   /** Waits for the requests in flight, which end by their deadlines, and closes the connections. */

@@ -1,6 +1,7 @@
 package io.lumen.client;
 
 import io.lumen.protocol.Outcome;
+import io.lumen.quorum.Failure;
 import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.RecordLifeCycle;
@@ -12,9 +13,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ final class RequestSubmitter {
   private final Duration maxBlock;
   private final StatisticsRecorder writes = new StatisticsRecorder();
   private final StatisticsRecorder reads = new StatisticsRecorder();
+  private final Map<Failure, Long> refusalCounts = new ConcurrentHashMap<>();
 
   /** Calls must follow {@link WorkerPool#connect}. */
   RequestSubmitter(ClientPlatform platform, ClientOptions options) {
@@ -51,6 +55,7 @@ final class RequestSubmitter {
   CompletableFuture<List<Outcome>> submitWrite(RecordList records) {
     long startNanos = System.nanoTime();
     if (!admitRequest(writeBackpressure, computeWriteBytes(records))) {
+      recordRefusal(true, records.size());
       Outcome[] outcomes = repeatOutcome(records.size(), Outcome.OVERLOADED);
       writes.recordWrite(startNanos, outcomes);
       return CompletableFuture.completedFuture(outcomes)
@@ -204,6 +209,17 @@ final class RequestSubmitter {
     return new ClientStatistics(writes.getStatistics(), reads.getStatistics());
   }
 
+  private void recordRefusal(boolean isWrite, long recordCount) {
+    var failure = new Failure(isWrite, Outcome.OVERLOADED, Failure.Stage.CLIENT_BACKLOG, -1, null);
+    refusalCounts.merge(failure, recordCount, Long::sum);
+  }
+
+  Map<Failure, Long> countFailures() {
+    Map<Failure, Long> counts = workers.countFailures();
+    counts.putAll(refusalCounts);
+    return counts;
+  }
+
   void close() {
     readBackpressure.refuseRequests();
     workers.checkThreads();
@@ -220,6 +236,7 @@ final class RequestSubmitter {
   private @Nullable AdmittedCall admitCall(Backpressure backpressure, RecordList records) {
     int byteCount = records.getByteCount();
     if (!admitRequest(backpressure, byteCount)) {
+      recordRefusal(false, records.size());
       return null;
     }
     try {

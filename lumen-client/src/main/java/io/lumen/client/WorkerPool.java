@@ -4,11 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Versions;
+import io.lumen.quorum.Failure;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Router;
 import io.lumen.routing.Topology;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +102,19 @@ final class WorkerPool {
     for (int index = 0; index < workers.size(); index++) {
       workers.get(index).checkThreads(); // A failed call's callback may add a worker.
     }
+  }
+
+  /** Returns the failed records of the present workers, by cause. */
+  synchronized Map<Failure, Long> countFailures() {
+    Map<Failure, Long> counts = new HashMap<>();
+    workers.stream()
+        .map(ClientWorker::findState)
+        .filter(Objects::nonNull)
+        .flatMap(
+            state ->
+                state.router().getEnvironment().metrics().getFailureCounts().entrySet().stream())
+        .forEach(entry -> counts.merge(entry.getKey(), entry.getValue(), Long::sum));
+    return counts;
   }
 
   Ring getRing() {

@@ -15,6 +15,8 @@ import io.lumen.protocol.Versions;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
@@ -47,6 +49,7 @@ public final class MetricsReporter implements RequestMetrics {
   private final RandomGenerator random;
   private final IntSupplier featureLevel;
   private final ByteSink entries = new ByteSink();
+  private final Map<Failure, Long> failureCounts = new ConcurrentHashMap<>();
 
   /** For each event, the offset of the count of its last entry, or 0 if it has none. */
   private final int[] countOffsets = new int[EVENTS.length];
@@ -97,6 +100,16 @@ public final class MetricsReporter implements RequestMetrics {
       entries.putLong(count).putInt(latencyMicros);
       scheduleReport();
     }
+  }
+
+  @Override
+  public void recordFailure(Failure failure) {
+    failureCounts.merge(failure, 1L, Long::sum);
+  }
+
+  @Override
+  public Map<Failure, Long> getFailureCounts() {
+    return Map.copyOf(failureCounts);
   }
 
   private void scheduleReport() {

@@ -1,6 +1,7 @@
 package io.lumen.quorum;
 
 import io.lumen.protocol.Outcome;
+import java.util.Map;
 
 /** Counts what the data path does. A node keeps the counts, and a client reports them to a node. */
 public interface RequestMetrics {
@@ -36,6 +37,14 @@ public interface RequestMetrics {
 
   /** {@code latencyMicros} is what the caller waited for an answer, and 0 for the other events. */
   void recordEvents(Event event, long count, int latencyMicros);
+
+  /** Counts the cause of one failed record. Only a client keeps these counts. */
+  default void recordFailure(Failure failure) {}
+
+  /** Returns those counts. Any thread may call it. */
+  default Map<Failure, Long> getFailureCounts() {
+    return Map.of();
+  }
 
   /** Passes on the counts that are held back, if there are any. */
   default void flush() {}

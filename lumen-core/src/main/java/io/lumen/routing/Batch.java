@@ -162,6 +162,9 @@ abstract class Batch extends Operation {
   final void finishSlot(int slot, Outcome outcome) {
     Request request = takeRequest(slot);
     if (request != null) {
+      if (outcome == Outcome.TIMEOUT || outcome.isRefusal()) {
+        listener.onRecordFailed(this, outcome);
+      }
       request.finishRecord(indexes[slot], outcome);
     }
   }

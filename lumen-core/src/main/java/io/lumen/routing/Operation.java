@@ -34,13 +34,16 @@ abstract class Operation {
     void onHomeRefused(Route route);
 
     void onForbidden(String reason);
+
+    /** One record of {@code operation} has ended as UNAVAILABLE, OVERLOADED or TIMEOUT. */
+    void onRecordFailed(Operation operation, Outcome outcome);
   }
 
   final OperationKind kind;
   final Destination destination;
   final long startNanos;
 
-  private final Listener listener;
+  final Listener listener;
   private long deadlineNanos;
   private OperationState state = OperationState.READY;
 

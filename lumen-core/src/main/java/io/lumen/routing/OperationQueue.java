@@ -7,6 +7,7 @@ import io.lumen.network.Link;
 import io.lumen.network.SendWindow;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
+import io.lumen.quorum.Failure;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.ReadRound;
 import io.lumen.quorum.RequestMetrics;
@@ -17,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of one kind for one replica set, from their submission to their answer. It decides
@@ -104,6 +106,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   /** Adds or refuses one record, and returns whether that has filled a batch. */
   boolean addRecord(Request request, int index) {
     if (mustShed()) {
+      recordFailure(Outcome.OVERLOADED, Failure.Stage.SHED, null);
       request.finishRecord(index, Outcome.OVERLOADED);
       return false;
     }
@@ -583,6 +586,25 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   @Override
   public void onForbidden(String reason) {
     environment.refusalListener().accept(reason);
+  }
+
+  @Override
+  public void onRecordFailed(Operation operation, Outcome outcome) {
+    Operation.Attempt attempt = operation.getLastAttempt();
+    if (attempt != null && attempt.route instanceof Route.Forwarded route) {
+      String nodeName = homes.getReplicaSet().homes().get(route.homeIndex()).name();
+      recordFailure(
+          outcome, kind.isRelayed() ? Failure.Stage.RELAYED : Failure.Stage.FORWARDED, nodeName);
+    } else {
+      recordFailure(outcome, attempt == null ? Failure.Stage.UNSENT : Failure.Stage.DIRECT, null);
+    }
+  }
+
+  private void recordFailure(Outcome outcome, Failure.Stage stage, @Nullable String nodeName) {
+    int setIndex = homes.getReplicaSet().index();
+    environment
+        .metrics()
+        .recordFailure(new Failure(kind.isWrite(), outcome, stage, setIndex, nodeName));
   }
 
   @Override
