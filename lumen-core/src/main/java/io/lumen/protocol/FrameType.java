@@ -37,7 +37,7 @@ public enum FrameType {
   READ_RECORDS(Role.READ),
   /** A partition, and whether the home has missed copies; the reply tells whether it votes. */
   PROBE(Role.READ),
-  /** A byte limit and intervals with version entries; the reply has newer and unlisted records. */
+  /** Reserved; a node refuses it. */
   FETCH_RECORDS(Role.PEER),
   /** A chosen ring, which the receiver adopts if it is newer. */
   ANNOUNCE_RING(Role.PEER),
@@ -96,21 +96,16 @@ public enum FrameType {
   LIST_SILENT(Role.READ),
   /** The reply is the {@link Role} of the connection. */
   GET_ROLE(Role.READ),
-  /**
-   * Whether a newer version cancels the reset, and a {@link ResetRequest}, to one home. The reply
-   * is the key's {@link KeyVersion}: of a later generation, or else the newer one, which is sealed.
-   */
+  /** Reserved; a node refuses it. */
   RESET(Role.ADMIN),
-  /**
-   * Either Paxos phase of a reset, from a home to all; the reply has the home's seal and record.
-   */
+  /** Reserved; a node refuses it. */
   SEAL(Role.PEER),
   /**
    * A {@link KeyedHash} and an interval. The reply has the end of the part covered, and the keyed
    * digests of that part's children.
    */
   GET_KEYED_DIGESTS(Role.READ),
-  /** A {@link KeyedHash}, then as {@link #FETCH_RECORDS}, with keyed version entries. */
+  /** Reserved; a node refuses it. */
   FETCH_KEYED_RECORDS(Role.PEER),
   /** A {@link KeyedHash}, then as {@link #LIST_VERSIONS}, with keyed version entries. */
   LIST_KEYED_VERSIONS(Role.READ),
@@ -217,16 +212,12 @@ public enum FrameType {
 
   /** Returns whether the body begins with a {@link KeyedHash}. */
   public boolean isKeyed() {
-    return this == GET_KEYED_DIGESTS
-        || this == FETCH_KEYED_RECORDS
-        || this == LIST_KEYED_VERSIONS
-        || this == INSPECT_KEYED;
+    return this == GET_KEYED_DIGESTS || this == LIST_KEYED_VERSIONS || this == INSPECT_KEYED;
   }
 
   public FrameType getKeyedType() {
     return switch (this) {
       case GET_DIGESTS -> GET_KEYED_DIGESTS;
-      case FETCH_RECORDS -> FETCH_KEYED_RECORDS;
       case LIST_VERSIONS -> LIST_KEYED_VERSIONS;
       case INSPECT -> INSPECT_KEYED;
       default -> throw new IllegalStateException("The request has no keyed form: type=" + this);

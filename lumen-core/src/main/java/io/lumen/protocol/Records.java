@@ -337,16 +337,6 @@ public final class Records {
         : compareTimes(getReceiveTime(left, leftOffset), getReceiveTime(right, rightOffset));
   }
 
-  /**
-   * Changes a version entry so that no copy of its sequence is higher in {@link #compareCopies}.
-   */
-  public static void setHighestCopyRank(ByteBuffer buffer, int offset) {
-    if (!isTombstone(buffer, offset)) {
-      buffer.putInt(offset + RECEIVE_TIME_OFFSET, 0);
-      buffer.putLong(offset + VALUE_HASH_OFFSET, Long.MAX_VALUE);
-    }
-  }
-
   /** As {@link #compareCopies}, for whole records: their values decide if the hashes are equal. */
   public static int compareCopiesWithValues(
       ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {

@@ -6,44 +6,37 @@ import io.lumen.protocol.ProtocolException;
 import java.util.BitSet;
 
 /**
- * The keys of one read for which a home has not reported a whole record. A vote lists them after
- * its records: an int16 index, and a boolean that is true if the home abstains, and false if it has
- * truncated the value.
+ * The keys of one read for which a home has truncated the value. A vote lists them after its
+ * records, each as an int16 index and a boolean that is false.
  */
 public final class ReadExceptions {
-  private final byte[] abstentionMasks;
+  private final int keyCount;
   private final BitSet truncatedIndexes = new BitSet();
 
   ReadExceptions(int keyCount) {
-    abstentionMasks = new byte[keyCount];
-  }
-
-  public static void appendAbstention(ByteSink sink, int index) {
-    sink.putShort(index).putBoolean(true);
+    this.keyCount = keyCount;
   }
 
   public static void appendTruncation(ByteSink sink, int index) {
     sink.putShort(index).putBoolean(false);
   }
 
-  void decodeEntries(int homeIndex, ByteSource source) {
+  /**
+   * Returns false if the reply is no vote. A home of release 0.4.0 sets the boolean for a key that
+   * a pending reset may erase.
+   */
+  boolean decodeEntries(ByteSource source) {
     while (source.hasRemaining()) {
       int index = source.getUnsignedShort();
-      if (index >= abstentionMasks.length) {
+      if (index >= keyCount) {
         throw new ProtocolException(
-            "Invalid read exception: index=%d, keyCount=%d"
-                .formatted(index, abstentionMasks.length));
+            "Invalid read exception: index=%d, keyCount=%d".formatted(index, keyCount));
       } else if (source.getBoolean()) {
-        abstentionMasks[index] |= (byte) (1 << homeIndex);
-      } else {
-        truncatedIndexes.set(index);
+        return false;
       }
+      truncatedIndexes.set(index);
     }
-  }
-
-  /** Returns the homes whose record at {@code index} is no vote. */
-  int getAbstentionMask(int index) {
-    return abstentionMasks[index];
+    return true;
   }
 
   boolean isTruncated(int index) {

@@ -129,9 +129,10 @@ public final class ReadRound extends Round {
     int endOffset = checkRecords(body, keyCount);
     if (endOffset < body.limit()) {
       exceptions = exceptions == null ? new ReadExceptions(keyCount) : exceptions;
-      exceptions.decodeEntries(
-          homeIndex,
-          new ByteSource(body.slice(endOffset, body.limit() - endOffset).order(body.order())));
+      ByteBuffer entries = body.slice(endOffset, body.limit() - endOffset).order(body.order());
+      if (!exceptions.decodeEntries(new ByteSource(entries))) {
+        discardVote(homeIndex);
+      }
     }
     votes.addVote(homeIndex, body);
   }
@@ -151,12 +152,7 @@ public final class ReadRound extends Round {
     }
     stopCounting();
     for (int index = 0; index < keyCount; index++) {
-      int keyMask = exceptions == null ? mask : mask & ~exceptions.getAbstentionMask(index);
-      if (keyMask == mask || homes.isQuorum(keyMask)) {
-        compareRecords(index, keyMask);
-      } else {
-        recordResult(Result.OVERLOADED);
-      }
+      compareRecords(index, mask);
       votes.advanceToNextKey(mask);
     }
     votes.release();

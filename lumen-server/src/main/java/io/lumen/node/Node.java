@@ -43,8 +43,6 @@ import io.lumen.replication.KeySummarizer;
 import io.lumen.replication.ParallelReplica;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
-import io.lumen.replication.SealAcceptor;
-import io.lumen.replication.SealResolver;
 import io.lumen.replication.SilentLister;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
@@ -227,7 +225,6 @@ public final class Node implements StatusSource {
             config.evictionDelay().toNanos(),
             membership::getGossipedClusterId,
             () -> getClusterMonitor().pollActivities());
-    var sealAcceptor = new SealAcceptor(context, voting, epochFence);
     var writer = new ReplicaWriter(context, voting, epochFence, routerConfig.maxQueuedBytes());
     var reader =
         new ReplicaReader(
@@ -243,8 +240,6 @@ public final class Node implements StatusSource {
             new KeySummarizer(context, voting, epochFence, routerConfig.maxQueuedBytes()),
             new ChangeLister(context, voting, epochFence, routerConfig.maxQueuedBytes()),
             new ErasureHandler(context, voting),
-            new SealResolver(context, links.getPool(), sealAcceptor, routerConfig.maxQueuedBytes()),
-            sealAcceptor,
             new RepairSource(context, voting, epochFence),
             new StopPulls(context, voting, links),
             cutoffs,
@@ -393,7 +388,6 @@ public final class Node implements StatusSource {
     membership.raiseDeleteEpoch(
         context.deferredErasure.updateDeleteEpoch(membership.getDeleteEpoch()));
     cutoffs.tick();
-    handlers.sealResolver().resolveAbandonedSeals(nowNanos);
     if (lifecycle.getPhase() != NodePhase.STOPPING) {
       checkEligibility();
     }
@@ -459,7 +453,6 @@ public final class Node implements StatusSource {
     voting.onRingChanged();
     lease.onRingChanged(ring, context.getDiskId());
     cutoffs.onRingChanged(ring);
-    context.seals.onRingChanged(ring);
     context.copyCounts.onRingChanged(ring, context.getDiskId());
     featureSupport.onRingChanged(ring);
     links.onRingChanged(ring);

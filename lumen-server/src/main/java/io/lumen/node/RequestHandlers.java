@@ -19,8 +19,6 @@ import io.lumen.replication.KeySummarizer;
 import io.lumen.replication.ParallelReplica;
 import io.lumen.replication.ReplicaReader;
 import io.lumen.replication.ReplicaWriter;
-import io.lumen.replication.SealAcceptor;
-import io.lumen.replication.SealResolver;
 import io.lumen.replication.SilentLister;
 import io.lumen.status.StatusSource;
 import io.lumen.topology.Acceptor;
@@ -39,8 +37,6 @@ record RequestHandlers(
     KeySummarizer keySummarizer,
     ChangeLister changeLister,
     ErasureHandler erasureHandler,
-    SealResolver sealResolver,
-    SealAcceptor sealAcceptor,
     RepairSource repairSource,
     StopPulls stopPulls,
     CutoffReplica cutoffs,
@@ -71,16 +67,14 @@ record RequestHandlers(
       case LIST_CHANGES -> changeLister.handleListChanges(call, frame);
       case REQUEST_ERASURE -> erasureHandler.handleRequestErasure(call);
       case COUNT_SILENT -> call.reply(silentCounts.pollCount(frame.body()));
-      case RESET ->
-          call.refuse("a reset must name its generation; upgrade this client, and every node");
+      case RESET, SEAL, FETCH_RECORDS, FETCH_KEYED_RECORDS ->
+          call.refuse("this release does not support the request: type=" + frame.type());
       case DELETE_ABSENT -> call.reply(Frame.EMPTY_BODY);
-      case SEAL -> sealAcceptor.handleSeal(call, frame);
       case GET_ROLE ->
           call.reply(new ByteSink(1).putByte(call.connection().getRole().ordinal()).toBuffer());
       case INSPECT, INSPECT_KEYED -> replicaReader.handleInspect(call, frame);
       case GET_DIGESTS -> repairSource.handleGetDigests(call, frame);
       case GET_KEYED_DIGESTS -> repairSource.handleGetKeyedDigests(call, frame);
-      case FETCH_RECORDS, FETCH_KEYED_RECORDS -> repairSource.handleFetchRecords(call, frame);
       case GET_WATERMARK -> repairSource.handleGetWatermark(call, frame);
       case FETCH_CHANGES -> repairSource.handleFetchChanges(call, frame);
       case FETCH_STORED_KEYS -> repairSource.handleFetchStoredKeys(call, frame);

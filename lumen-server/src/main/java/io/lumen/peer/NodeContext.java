@@ -9,6 +9,7 @@ import io.lumen.protocol.Versions;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
+import io.lumen.storage.StorageException;
 import java.util.function.Supplier;
 
 /** What nearly all state machines of one run need. It has no state or rule of its own. */
@@ -23,7 +24,6 @@ public final class NodeContext {
   public final CopyCounts copyCounts;
   public final CurrentRing currentRing = new CurrentRing();
   public final GossipDirectory directory;
-  public final Seals seals;
   public final PeerClocks clocks;
   public final DeferredErasure deferredErasure;
   public final Watermarks watermarks;
@@ -42,6 +42,7 @@ public final class NodeContext {
       long runId,
       int supportedFeatureLevel,
       Supplier<MembershipView> viewSupplier) {
+    checkNoSeals(store);
     this.scheduler = scheduler;
     this.store = store;
     this.runId = runId;
@@ -49,7 +50,6 @@ public final class NodeContext {
     directory = new GossipDirectory(currentRing, viewSupplier);
     this.pacer = pacer;
     steps = new StepQueue(scheduler, store::getRecordCount);
-    seals = new Seals(store);
     deferredErasure = new DeferredErasure(store, currentRing);
     clocks = new PeerClocks(scheduler);
     store.setArrivalClock(clocks::getArrivalUnixMillis);
@@ -61,6 +61,17 @@ public final class NodeContext {
             scheduler, store, pacer, minCommitIntervalNanos, statistics.commitLatencyMicros);
     copyCounts = new CopyCounts(committer);
     credits = new Credits(scheduler, committer.queueTime, store.getCommitBufferBytes());
+  }
+
+  /** A node that ignored its seal could acknowledge a write that the pending reset then erases. */
+  private static void checkNoSeals(RecordStore store) {
+    byte[] seals = store.getMetadata("seals");
+    if (seals != null && seals.length > 0) {
+      throw new StorageException(
+          "The data directory holds an unfinished reset of release 0.3.0. Run release 0.4.0 on this"
+              + " node and its peers for a minute, and then upgrade again: sealBytes="
+              + seals.length);
+    }
   }
 
   /** Forgets a partition and its watermarks, and erases its records. */

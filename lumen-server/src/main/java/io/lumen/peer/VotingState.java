@@ -51,7 +51,6 @@ public final class VotingState {
   public void setVerified(boolean verified) {
     if (verified && context.store.findOriginalDiskId().isPresent()) {
       context.store.disableLateMove();
-      context.seals.removeAllSeals();
     }
     isVerified = verified;
     context.committer.setEnabled(verified);

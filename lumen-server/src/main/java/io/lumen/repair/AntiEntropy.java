@@ -16,9 +16,6 @@ public final class AntiEntropy {
   /** Two successive rounds compare every record, changing or not, so within 5 minutes. */
   private static final long AUDIT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-  /** Below feature level 4, each keyed pull reads all records. */
-  private static final long FULL_AUDIT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
-
   private final List<BackgroundRepair> repairs;
 
   public AntiEntropy(
@@ -30,14 +27,7 @@ public final class AntiEntropy {
     repairs =
         List.of(
             new BackgroundRepair(context, voting, links, () -> roundIntervalNanos, false, random),
-            new BackgroundRepair(
-                context,
-                voting,
-                links,
-                () ->
-                    Pull.usesWatermarks(context) ? AUDIT_INTERVAL_NANOS : FULL_AUDIT_INTERVAL_NANOS,
-                true,
-                random));
+            new BackgroundRepair(context, voting, links, () -> AUDIT_INTERVAL_NANOS, true, random));
   }
 
   public void onGap() {

@@ -90,11 +90,6 @@ final class ChangeFetcher extends Fetcher {
         : SUB_TABLE_RECORDS;
   }
 
-  @Override
-  boolean allowsConcurrency() {
-    return true;
-  }
-
   private final class ChangeExchange extends FetchExchange {
     private final ChangeScan scan;
     private long sourceNanos;
@@ -178,7 +173,6 @@ final class ChangeFetcher extends Fetcher {
       storeRecords(
           records,
           progress,
-          true,
           hasSucceeded -> {
             if (hasSucceeded) {
               updatePositionsPerByte(progress, recordBytes);

@@ -26,9 +26,6 @@ final class Comparison {
 
   final Interval interval;
 
-  /** Whether both sides use {@link RecordStore#getCoveringDigests}. */
-  private final boolean isCovering;
-
   private final List<long[]> localSamples = new ArrayList<>();
   private final List<long[]> sourceSamples = new ArrayList<>();
 
@@ -38,17 +35,13 @@ final class Comparison {
   /** Whether the latest attempt has shown a write to a differing child, or was the first. */
   private boolean isChanging;
 
-  Comparison(Interval interval, boolean isCovering) {
+  Comparison(Interval interval) {
     this.interval = interval;
-    this.isCovering = isCovering;
   }
 
   /** Call it when the request is sent. Returns about how many records the attempt scans. */
   long startAttempt(RecordStore store) {
     isChanging = false;
-    if (!hasStoredDigests()) {
-      return store.estimateChildDigestReads(interval.from(), interval.to());
-    }
     long readCount = store.countCoveringDigestReads(interval.from(), interval.to());
     addSample(readLocalDigests(store), localSamples, sourceSamples);
     return readCount;
@@ -59,14 +52,8 @@ final class Comparison {
     addSample(sourceDigests, sourceSamples, localSamples);
   }
 
-  private boolean hasStoredDigests() {
-    return isCovering || !interval.isWithinPartition();
-  }
-
   private long[] readLocalDigests(RecordStore store) {
-    return isCovering
-        ? store.getCoveringDigests(interval.from(), interval.to())
-        : store.getChildDigests(interval.from(), interval.to());
+    return store.getCoveringDigests(interval.from(), interval.to());
   }
 
   private void addSample(long[] digests, List<long[]> ownSamples, List<long[]> otherSamples) {
@@ -102,12 +89,12 @@ final class Comparison {
   boolean isWorthRepeating(RecordStore store, int leafRecordCount) {
     if (differingChildren == 0
         || !isChanging
-        || !(interval.isWithinPartition() ? isCovering : interval.hasPartitionsAsChildren())) {
+        || !(interval.isWithinPartition() || interval.hasPartitionsAsChildren())) {
       return false;
     }
     int attemptCount = sourceSamples.size();
     long childRecordCount = store.countRecords(interval.from(), interval.to()) / Positions.FANOUT;
-    boolean isLastLevel = isCovering && childRecordCount <= leafRecordCount;
+    boolean isLastLevel = childRecordCount <= leafRecordCount;
     return attemptCount
             < (areAllDiffering() && !isLastLevel ? MAX_UNMATCHED_ATTEMPTS : MAX_ATTEMPTS)
         && (long) attemptCount * RECORDS_PER_ATTEMPT < childRecordCount;

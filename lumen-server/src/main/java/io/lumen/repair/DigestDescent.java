@@ -3,9 +3,7 @@ package io.lumen.repair;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
-import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
-import io.lumen.protocol.ProtocolException;
 import io.lumen.storage.BackgroundBudget;
 import io.lumen.storage.RecordStore;
 import java.util.ArrayDeque;
@@ -13,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Descends the hash tree where digests differ, and passes the leaves to a {@link Fetcher}. Each
@@ -29,34 +26,23 @@ final class DigestDescent {
   /** The bounds of one interval in a request, and its digests in the reply. */
   private static final int COMPARISON_BYTES = (2 + Positions.FANOUT) * Long.BYTES;
 
-  /** The records of one keyed comparison. A write in flight makes an eighth of them be listed. */
-  private static final int MAX_KEYED_RECORDS = 1024;
-
   final ArrayDeque<Comparison> comparisons = new ArrayDeque<>();
 
   private final RecordStore store;
   private final Fetcher fetcher;
-  private final @Nullable KeyedHash keyedHash;
 
-  /** From feature level 4 on, no digest is finer than a sub-table. */
-  private final boolean isCovering;
-
-  /** {@code keyedHash} replaces the stored digests. It is used only below feature level 4. */
-  DigestDescent(RecordStore store, Fetcher fetcher, @Nullable KeyedHash keyedHash) {
+  DigestDescent(RecordStore store, Fetcher fetcher) {
     this.store = store;
     this.fetcher = fetcher;
-    this.keyedHash = keyedHash;
-    isCovering = fetcher instanceof ChangeFetcher;
   }
 
   void addInterval(Interval interval) {
-    comparisons.add(new Comparison(interval, isCovering));
+    comparisons.add(new Comparison(interval));
   }
 
   /** Passes the next intervals to the fetcher, if they have become leaves since they were added. */
   void skipLeaves() {
-    while (isCovering
-        && !comparisons.isEmpty()
+    while (!comparisons.isEmpty()
         && comparisons.getLast().interval.isWithinPartition()
         && countRecords(comparisons.getLast().interval) <= fetcher.getLeafRecordCount()) {
       fetcher.queuedIntervals.add(comparisons.removeLast().interval);
@@ -68,7 +54,7 @@ final class DigestDescent {
   }
 
   Exchange createExchange(int maxBytes) {
-    return keyedHash == null ? new DigestExchange(maxBytes) : new KeyedDigestExchange(keyedHash);
+    return new DigestExchange(maxBytes);
   }
 
   private final class DigestExchange implements Exchange {
@@ -98,9 +84,7 @@ final class DigestDescent {
         request.putLong(comparison.interval.from()).putLong(comparison.interval.to());
         scannedCount += comparison.startAttempt(store);
       }
-      if (isCovering) {
-        request.putBoolean(true);
-      }
+      request.putBoolean(true); // Requests covering digests.
       return scannedCount;
     }
 
@@ -157,60 +141,6 @@ final class DigestDescent {
     @Override
     public void requeueIntervals() {
       comparisons.addAll(attempts);
-    }
-  }
-
-  /** Compares the next records in the order of their positions, and does not descend. */
-  private final class KeyedDigestExchange implements Exchange {
-    private final KeyedHash hash;
-    private final Comparison comparison = comparisons.removeFirst();
-    private final long from = comparison.interval.from();
-    private final long to = comparison.interval.to();
-    private final long requestedEnd =
-        store.limitInterval(from, to, MAX_KEYED_RECORDS, VersionFetcher.MAX_LISTED_BYTES);
-
-    KeyedDigestExchange(KeyedHash hash) {
-      this.hash = hash;
-    }
-
-    @Override
-    public FrameType getType() {
-      return FrameType.GET_KEYED_DIGESTS;
-    }
-
-    @Override
-    public long buildRequest(ByteSink request) {
-      hash.encode(request).putLong(from).putLong(requestedEnd);
-      return store.countRecords(from, requestedEnd);
-    }
-
-    @Override
-    public List<Interval> getIntervals() {
-      return List.of(comparison.interval);
-    }
-
-    @Override
-    public void applyReply(ByteSource reply, Consumer<Boolean> completion) {
-      long end = reply.getLong();
-      if (end <= from || end > requestedEnd) {
-        throw new ProtocolException("Invalid keyed digests: from=%d, end=%d".formatted(from, end));
-      }
-      long[] digests = store.computeKeyedDigests(from, end, hash);
-      for (int childIndex = 0; childIndex < Positions.FANOUT; childIndex++) {
-        Interval child = Interval.getChild(from, end, childIndex);
-        if (reply.getLong() != digests[childIndex] && child.from() < child.to()) {
-          fetcher.queuedIntervals.add(child);
-        }
-      }
-      if (end < to) {
-        comparisons.addFirst(new Comparison(new Interval(end, to), false));
-      }
-      completion.accept(true);
-    }
-
-    @Override
-    public void requeueIntervals() {
-      comparisons.addFirst(comparison);
     }
   }
 }

@@ -25,9 +25,6 @@ abstract class Fetcher {
   /** Returns the record count up to which a part of a partition is not subdivided. */
   abstract int getLeafRecordCount();
 
-  /** Returns whether several exchanges may be in flight. */
-  abstract boolean allowsConcurrency();
-
   /** Drops the first queued position, whose skipped records the source would send again. */
   void skipFirstPosition() {
     Interval first = queuedIntervals.removeFirst();
@@ -72,12 +69,10 @@ abstract class Fetcher {
     }
 
     /** Stores {@code records}, and then queues what the source has not reached. */
-    void storeRecords(
-        ByteBuffer records, Progress progress, boolean mayOmit, Consumer<Boolean> completion) {
+    void storeRecords(ByteBuffer records, Progress progress, Consumer<Boolean> completion) {
       receiver.storeRecords(
           records,
           maxBytes,
-          mayOmit,
           hasSucceeded -> {
             if (hasSucceeded) {
               requeueRemainder(progress);

@@ -10,10 +10,8 @@ import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
-import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Status;
-import io.lumen.protocol.Versions;
 import io.lumen.repair.Fingerprinter.Scope;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
@@ -138,7 +136,7 @@ final class Pull {
   private final DigestDescent descent;
   private final List<Exchange> activeExchanges = new ArrayList<>();
 
-  /** Null until the source has answered, and {@link Watermark#START} below feature level 4. */
+  /** Null until the source has answered. */
   private @Nullable Watermark start;
 
   private int yieldingCount;
@@ -164,31 +162,19 @@ final class Pull {
     Fingerprinter fingerprinter = owner.createFingerprinter();
     isExact = fingerprinter.scope() != Scope.VERSION;
     usesStoredDigests = !isExact && owner.trustsDigests();
-    KeyedHash digestHash = null;
-    if (usesWatermarks(context)) {
-      long storedCount =
-          getSetIntervals().mapToLong(it -> store.countRecords(it.from(), it.to())).sum();
-      fetcher =
-          new ChangeFetcher(
-              store, receiver, fingerprinter, findLowerBound(), upperBound, storedCount);
-    } else {
-      start = Watermark.START;
-      digestHash = fingerprinter.scope() == Scope.VALUE ? fingerprinter.keyedHash() : null;
-      boolean isSourceHome = replicaSet.findHome(link.getDiskId()) >= 0;
-      fetcher = new VersionFetcher(store, receiver, digestHash, isSourceHome);
-    }
-    descent = new DigestDescent(store, fetcher, digestHash);
+    long storedCount =
+        getSetIntervals().mapToLong(it -> store.countRecords(it.from(), it.to())).sum();
+    fetcher =
+        new ChangeFetcher(
+            store, receiver, fingerprinter, findLowerBound(), upperBound, storedCount);
+    descent = new DigestDescent(store, fetcher);
     for (Interval interval : owner.orderIntervals(getSetIntervals().toList())) {
-      if (usesStoredDigests || digestHash != null) {
+      if (usesStoredDigests) {
         descent.addInterval(interval);
       } else {
         fetcher.queuedIntervals.add(interval);
       }
     }
-  }
-
-  static boolean usesWatermarks(NodeContext context) {
-    return context.currentRing.getFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
   private Watermark findLowerBound() {
@@ -316,7 +302,7 @@ final class Pull {
 
   /** Returns how many steps share the budget's window. The commit buffer bounds their memory. */
   private int getStepCount() {
-    return start == null || !fetcher.allowsConcurrency() || receiver.isOutOfCapacity()
+    return start == null || receiver.isOutOfCapacity()
         ? 1
         : Math.min(
             owner.getBudget().getOverlappingStepCount(),

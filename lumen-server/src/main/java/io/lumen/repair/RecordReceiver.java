@@ -67,10 +67,6 @@ final class RecordReceiver {
     return owner.getPurpose();
   }
 
-  ConflictRule getConflictRule() {
-    return conflictRule;
-  }
-
   /** Returns whether the latest fetch showed that this node has missed writes. */
   boolean isRestoring() {
     return isRestoring;
@@ -115,10 +111,8 @@ final class RecordReceiver {
    * Passes false to {@code completion} if the fetch must be repeated.
    *
    * @param maxBytes the byte limit of the fetch
-   * @param mayOmit whether the fetch advances without the records that the third home confirms
    */
-  void storeRecords(
-      ByteBuffer records, int maxBytes, boolean mayOmit, Consumer<Boolean> completion) {
+  void storeRecords(ByteBuffer records, int maxBytes, Consumer<Boolean> completion) {
     Link thirdHome = owner.findThirdHome(sourceDiskId);
     RefusedRecords refused =
         thirdHome == null ? null : new RefusedRecords(replicaSet, thirdHome, context.directory);
@@ -137,7 +131,7 @@ final class RecordReceiver {
     if (isFull && refused != null) {
       refused.confirmVersions(
           isConfirmed -> {
-            isOutOfCapacity = !isConfirmed || !mayOmit; // Confirmed records need no space.
+            isOutOfCapacity = !isConfirmed; // Confirmed records need no space.
             continuation.accept(!isOutOfCapacity);
           });
     } else {

@@ -159,36 +159,9 @@ public final class RepairSource {
   }
 
   /**
-   * The request has the puller's byte limit and, for each interval, its bounds and the puller's
-   * version entries. The reply has the number of intervals that were completed, the position
-   * reached in the next one, and the records that the puller lacks. Those may include some of the
-   * position reached, which the puller then lists in its next request.
-   */
-  public void handleFetchRecords(Call call, Frame frame) {
-    var reply = new ByteSink().putInt(0).putLong(0);
-    var source = new ByteSource(frame.body());
-    KeyedHash hash = frame.type().isKeyed() ? KeyedHash.decode(source) : null;
-    int maxBytes = readMaxBytes(context.store, source);
-    long[] remainingRecords = {MAX_FETCH_RECORDS};
-    answerFetch(
-        call,
-        frame,
-        source,
-        reply,
-        (from, to) -> {
-          var listed = new ListedVersions(source.getSlice(source.getInt()), hash);
-          if (remainingRecords[0] <= 0 || reply.getSize() >= maxBytes) {
-            return from;
-          }
-          long end = context.store.limitInterval(from, to, MAX_FETCH_RECORDS, maxBytes);
-          remainingRecords[0] -= context.store.countRecords(from, end);
-          return appendMissingRecords(reply, from, end, listed, maxBytes);
-        });
-  }
-
-  /**
-   * The request is that of a {@link ChangeFetcher}. The reply is as for any fetch, with the
-   * microseconds since the request's arrival before the records.
+   * The request is that of a {@link ChangeFetcher}. The reply has the number of intervals that were
+   * completed, the position reached in the next one, the microseconds since the request's arrival,
+   * and the records that the puller lacks.
    */
   public void handleFetchChanges(Call call, Frame frame) {
     long arrivalNanos = context.scheduler.getNanos();
@@ -296,31 +269,6 @@ public final class RepairSource {
     return true;
   }
 
-  /**
-   * Returns {@code to}, or the position of an omitted record. Only an interval whose records have
-   * one position exceeds {@code maxBytes}.
-   */
-  private long appendMissingRecords(
-      ByteSink reply, long from, long to, ListedVersions listed, int maxBytes) {
-    int maxReplyBytes = reply.getSize() + maxBytes;
-    long[] reachedPosition = {to};
-    context.store.visit(
-        from,
-        to,
-        (buffer, offset, commit) -> {
-          if (!listed.lacksCopy(buffer, offset)) {
-            return;
-          }
-          if (reply.getSize() < maxReplyBytes) {
-            Records.appendCopy(reply, buffer, offset);
-            context.statistics.repairRecordsSent++;
-          } else {
-            reachedPosition[0] = computePosition(buffer, offset);
-          }
-        });
-    return reachedPosition[0];
-  }
-
   /** Returns whether this node is a source for the interval; if not, it has replied. */
   private boolean admit(Call call, Frame frame, long from, long to) {
     Status status = epochFence.checkPulledInterval(frame, from, to);
@@ -333,8 +281,7 @@ public final class RepairSource {
           ring.getKind() == Ring.Kind.RECOVERY || (isOldHome && (!isCopy || isCopySource(set)));
       if (!voting.isVerified() || !isSource) {
         status = Status.NOT_VOTING;
-      } else if (context.committer.isSaturated()
-          || (isCopy && context.seals.blocksCopy(from, to))) {
+      } else if (context.committer.isSaturated()) {
         status = Status.OVERLOADED;
       }
     }

@@ -20,6 +20,8 @@ import java.util.function.IntUnaryOperator;
  * the records that it refuses. See journal/bugs/erasure/full-home-fetches-refused-records.md.
  */
 final class StoredKeyFetcher extends Fetcher {
+  private static final int MAX_LISTED_BYTES = RepairSource.MAX_FETCH_BYTES / 2;
+
   private final RecordStore store;
   private final Fingerprinter fingerprinter;
   private long costBytesPerKey = BackgroundBudget.SCAN_COST_BYTES + Records.HEADER_BYTES;
@@ -42,11 +44,6 @@ final class StoredKeyFetcher extends Fetcher {
   @Override
   int getLeafRecordCount() {
     return ChangeFetcher.LEAF_RECORDS;
-  }
-
-  @Override
-  boolean allowsConcurrency() {
-    return true;
   }
 
   private final class StoredKeyExchange extends FetchExchange {
@@ -80,8 +77,7 @@ final class StoredKeyFetcher extends Fetcher {
     private void listInterval(ByteSink request, int maxKeyCount) {
       Interval queued = queuedIntervals.removeFirst();
       long from = queued.from();
-      long end =
-          store.limitInterval(from, queued.to(), maxKeyCount, VersionFetcher.MAX_LISTED_BYTES);
+      long end = store.limitInterval(from, queued.to(), maxKeyCount, MAX_LISTED_BYTES);
       if (end < queued.to()) {
         queuedIntervals.addFirst(new Interval(end, queued.to()));
       }
@@ -116,7 +112,7 @@ final class StoredKeyFetcher extends Fetcher {
                 + requestBytes / listedCount
                 + records.remaining() / Math.max(1, comparedCount);
       }
-      storeRecords(records, progress, true, completion);
+      storeRecords(records, progress, completion);
     }
 
     @Override

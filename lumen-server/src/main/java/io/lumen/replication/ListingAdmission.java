@@ -21,7 +21,6 @@ record ListingAdmission(
     boolean isOverloaded =
         context.scheduler.getNanos() - deadlineNanos >= 0
             || context.committer.isSaturated()
-            || context.seals.blocksListing(from, to)
             || call.connection().getQueuedBytes() > maxQueuedBytes;
     return isOverloaded ? Status.OVERLOADED : Status.OK;
   }

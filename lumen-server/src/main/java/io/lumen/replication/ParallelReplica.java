@@ -51,12 +51,8 @@ public final class ParallelReplica implements ParallelStage {
 
   @Override
   public int startPhase(int threadCount) {
-    boolean hasSeals = !context.seals.isEmpty();
     int writeBytes =
-        access.startPhase(
-            threadCount,
-            hasSeals ? 0 : writer.prepareParallelWrites(),
-            hasSeals ? 0 : reader.getFreeReplyBytes());
+        access.startPhase(threadCount, writer.prepareParallelWrites(), reader.getFreeReplyBytes());
     while (workers.size() < threadCount) {
       workers.add(new Worker(access.getGroup(workers.size()), reader.createLookup()));
     }

@@ -16,7 +16,6 @@ import io.lumen.protocol.Status;
 import io.lumen.protocol.VersionEncoder;
 import io.lumen.quorum.ProbeReply;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 
 /**
  * Answers coordinators' reads, key listings and probes as one home replica.
@@ -67,13 +66,11 @@ public final class ReplicaReader {
     call.caller().getAudit().observeRead(keys);
     Status fenceStatus = epochFence.checkBatch(frame.epoch(), frame.requiredEpoch(), keys);
     Status status = checkVoting(fenceStatus, keys.getPartition(0));
-    BitSet blockedIndexes = context.seals.findBlockedReads(keys);
     if (status != Status.OK) {
       call.replyPaced(status);
-    } else if (isOverloaded(call) || blockedIndexes.cardinality() == keys.getCount()) {
+    } else if (isOverloaded(call)) {
       call.replyPaced(Status.OVERLOADED);
     } else if (lookup.tryLookUp(call)) {
-      blockedIndexes.stream().forEach(lookup::addAbstention);
       replyWhenDurable(call, lookup.finishVote(), lookup.getRequiredCommit());
     }
   }

@@ -49,7 +49,6 @@ public final class ReplicaWriter {
   private final RecordBatch part = new RecordBatch();
   private final WriteResult[] partResults = new WriteResult[RecordBatch.MAX_RECORDS];
   private final ArrayDeque<WaitingWrite> waitingWrites = new ArrayDeque<>();
-  private final BitSet sealedIndexes = new BitSet();
   private final GenerationLog generationLog = new GenerationLog();
   private long waitingBytes;
 
@@ -92,7 +91,6 @@ public final class ReplicaWriter {
     if (!waitingWrites.isEmpty() || !voting.isVerified() || isCommitterBusy()) {
       return 0;
     }
-    sealedIndexes.clear();
     updateGenerationLimit();
     return context.committer.getOpenCommitRemainingBytes();
   }
@@ -190,30 +188,18 @@ public final class ReplicaWriter {
       return false;
     } else if (appliedCount == 0) {
       exceptionCount = 0;
-      sealedIndexes.clear();
     }
-    refuseSealedWrites(records);
     if (isClientWrite(type)) {
       refuseFutureTimes(records);
     }
     updateGenerationLimit();
     exceptionCount += context.store.writeAdmitted(records, isClientWrite(type), recordResults);
-    context.seals.removeEndedSeals(records);
     generationLog.logResets(records, recordResults);
     if (!isWhole) {
       System.arraycopy(partResults, 0, results, appliedCount, part.getCount());
     }
     appliedCount = end;
     return true;
-  }
-
-  private void refuseSealedWrites(RecordBatch records) {
-    if (!context.seals.isEmpty()) {
-      var indexes = new BitSet();
-      context.seals.markBlockedWrites(records, indexes);
-      context.store.refuseAdmitted(indexes);
-      indexes.stream().forEach(index -> sealedIndexes.set(appliedCount + index));
-    }
   }
 
   /** Changes no protocol state, so the threads of a {@link ParallelReplica} call it too. */
@@ -224,9 +210,7 @@ public final class ReplicaWriter {
         records.getPartition(0),
         records.getCount(),
         records.hasTrailer() && isClientWrite(type) ? countLateWrites(records, recordResults) : 0,
-        mayHaveExceptions
-            ? encodeExceptions(records, recordResults, isClientWrite(type))
-            : Frame.EMPTY_BODY,
+        mayHaveExceptions ? encodeExceptions(records, recordResults) : Frame.EMPTY_BODY,
         frame.status() == Status.AWAITED);
   }
 
@@ -313,8 +297,7 @@ public final class ReplicaWriter {
   }
 
   /** See {@link io.lumen.quorum.WriteRound}. */
-  private ByteBuffer encodeExceptions(
-      RecordBatch records, WriteResult[] recordResults, boolean isClientWrite) {
+  private ByteBuffer encodeExceptions(RecordBatch records, WriteResult[] recordResults) {
     var sink = new ByteSink();
     for (int index = 0; index < records.getCount(); index++) {
       WriteResult result = recordResults[index];
@@ -322,10 +305,9 @@ public final class ReplicaWriter {
         continue;
       }
       boolean isUndecided =
-          (isClientWrite && sealedIndexes.get(index))
-              || (!hasGenerationLevel()
-                  && (result == WriteResult.STALE_GENERATION
-                      || result == WriteResult.GENERATION_ABOVE_LIMIT));
+          (!hasGenerationLevel()
+              && (result == WriteResult.STALE_GENERATION
+                  || result == WriteResult.GENERATION_ABOVE_LIMIT));
       if (isUndecided) {
         sink.putShort(index).putByte(OutcomeCodes.UNDECIDED);
       } else if (getOutcome(result) != Outcome.SAVED) {

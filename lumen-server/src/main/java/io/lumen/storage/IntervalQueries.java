@@ -130,12 +130,6 @@ final class IntervalQueries {
     return readCount;
   }
 
-  long estimateChildDigestReads(long from, long to) {
-    long subTableCount = estimateSubTableCount(from, to);
-    long recordCount = countRecords(from, to);
-    return subTableCount >= Positions.FANOUT ? Math.min(subTableCount, recordCount) : recordCount;
-  }
-
   /** Extrapolates from the first {@link Positions#FANOUT} sub-tables of a part of one partition. */
   private long estimateSubTableCount(long from, long to) {
     long position = table.skipEmptyPartitions(from);

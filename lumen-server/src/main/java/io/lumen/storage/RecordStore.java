@@ -468,14 +468,6 @@ public final class RecordStore implements AutoCloseable {
     return scanner.computeKeyedDigests(from, to, countRecords(from, to), hash);
   }
 
-  /**
-   * Estimates how many records or stored totals are read for the digests of the children of an
-   * interval within one partition.
-   */
-  public long estimateChildDigestReads(long from, long to) {
-    return intervals.estimateChildDigestReads(from, to);
-  }
-
   /** Returns the number of the partition's records that are no tombstones or reset markers. */
   public long countReadings(int partition) {
     return table.countReadings(partition);

@@ -17,14 +17,13 @@ final class FrameHolds {
   }
 
   /**
-   * Returns the type by which faults select a frame. Relays and resets count as plain writes, and
-   * all kinds of fetch as one.
+   * Returns the type by which faults select a frame. Relays count as plain writes, and all kinds of
+   * fetch as one.
    */
   static FrameType getTargetType(Frame frame) {
     return switch (frame.type()) {
-      case RELAY_WRITE, RESET -> FrameType.WRITE;
+      case RELAY_WRITE -> FrameType.WRITE;
       case FETCH_CHANGES, FETCH_STORED_KEYS, FETCH_CUTOFF -> FrameType.FETCH_RECORDS;
-      case SEAL -> FrameType.REPLICATE;
       default -> frame.type();
     };
   }

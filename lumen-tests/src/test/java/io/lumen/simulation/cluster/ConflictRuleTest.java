@@ -101,8 +101,7 @@ class ConflictRuleTest extends RawRecordFixture {
 
   private void beginRejoinWithoutCopy() {
     SimulatedNode evicted = evictNodeWithRejectedValues(4);
-    new FrameHolds(cluster)
-        .drop(evicted, FrameType.FETCH_RECORDS, FrameType.FETCH_RECORDS.getKeyedType());
+    new FrameHolds(cluster).drop(evicted, FrameType.FETCH_RECORDS);
     evicted.start();
     waitUntilJoint();
     runForSeconds(1);

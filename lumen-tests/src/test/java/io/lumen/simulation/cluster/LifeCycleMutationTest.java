@@ -59,27 +59,7 @@ class LifeCycleMutationTest {
                         value ->
                             new LifeCycleTest()
                                 .keyWhoseSequenceGotASecondValueStaysSilent((byte) value))),
-        pairWith(Mutation.ANY_RECEIVE_TIME, () -> new LifeCycleTest().earliestReceiveTimeCounts()),
-        pairWith(
-            Mutation.RESET_OF_NEWER_VERSION,
-            () -> new AbandonedSealTest().abandonedResetErasesNoLaterWrite()),
-        pairWith(
-            Mutation.SEAL_BLOCKS_NO_WRITE,
-            () -> new AbandonedSealTest().acceptedResetErasesNoSavedWrite(false)),
-        pairWith(
-            Mutation.SEAL_IN_MEMORY_ONLY,
-            () -> new AbandonedSealTest().acceptedResetErasesNoSavedWrite(true)),
-        pairWith(
-            Mutation.SEAL_BLOCKS_NO_READ,
-            () -> new AbandonedSealTest().versionThatReachesSealedHomesIsNotRead()),
-        pairWith(
-            Mutation.CANCEL_WITHOUT_RECORD,
-            () -> new AbandonedSealTest().cancellationOfAKeyWithoutAReadingMovesTheReading()),
-        pairWith(
-            Mutation.SEAL_ROUND_OMITS_HOMES,
-            () -> new AbandonedSealTest().roundWithThePausedHomeEndsOnceTheThirdIsConnected()),
-        pairWith(
-            Mutation.SEAL_BLOCKS_NO_COPY, () -> new AbandonedSealTest().ringChangeWaitsForSeals()));
+        pairWith(Mutation.ANY_RECEIVE_TIME, () -> new LifeCycleTest().earliestReceiveTimeCounts()));
   }
 
   private static Arguments pairWith(Mutation mutation, ThrowingCallable execution) {
