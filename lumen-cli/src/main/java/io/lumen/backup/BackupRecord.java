@@ -108,10 +108,6 @@ record BackupRecord(
     return timeSource != TimeSource.RECEIVE_TIME;
   }
 
-  boolean needsGenerationLevel() {
-    return generation > 0 || hasWriterTime();
-  }
-
   boolean hasTimeSequence() {
     return timeSource == TimeSource.SEQUENCE;
   }

@@ -4,9 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lumen.client.LumenClient;
 import io.lumen.client.RecordList;
-import io.lumen.protocol.Generations;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Versions;
 import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.Ring;
@@ -21,21 +19,6 @@ final class ClusterWriter implements ImportTarget {
 
   ClusterWriter(LumenClient client) {
     this.client = client;
-  }
-
-  /** Below the generation level, no write can raise a key's generation, not even to a count. */
-  @Override
-  public void checkGenerationSupport() {
-    if (!hasGenerationLevel()) {
-      throw new BackupException(
-          ("The file has generations or times of readings, which need feature level %d, but the cluster's level is"
-                  + " lower; it rises once every node is upgraded and running")
-              .formatted(Versions.GENERATION_LEVEL));
-    }
-  }
-
-  private boolean hasGenerationLevel() {
-    return client.isWriteSupported(Generations.MAX_COUNT + 1, WriterTimes.NONE);
   }
 
   @Override
@@ -73,14 +56,10 @@ final class ClusterWriter implements ImportTarget {
   @Override
   public List<Outcome> writeRecords(List<BackupRecord> records) {
     var versions = new RecordList();
-    if (records.stream().anyMatch(BackupRecord::needsGenerationLevel)) {
-      checkGenerationSupport();
-    }
-    boolean acceptsWriterTimes = hasGenerationLevel();
+
     long clockMillis = System.currentTimeMillis();
     for (BackupRecord record : records) {
-      record.addTo(
-          versions, acceptsWriterTimes ? record.findWriterTime(clockMillis) : WriterTimes.NONE);
+      record.addTo(versions, record.findWriterTime(clockMillis));
     }
     return client.putVersions(versions);
   }

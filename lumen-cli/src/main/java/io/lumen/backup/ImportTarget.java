@@ -9,8 +9,6 @@ import java.util.List;
  * retry may succeed, and {@link BackupException} if none can.
  */
 interface ImportTarget {
-  /** Throws unless the store accepts generations above 0, and writers' times. */
-  void checkGenerationSupport();
 
   /** Returns the stored version of each record's key. */
   List<StoredVersion> readVersions(List<BackupRecord> records);

@@ -28,7 +28,7 @@ public final class Importer {
   private final ImportSummary summary = new ImportSummary();
   private final RowMerger merger;
   private final AtomicLong checkedCount = new AtomicLong();
-  private boolean needsGenerationLevel;
+
   private boolean hasComparedRows;
 
   /** The checked file, if the order of its rows can decide the result. */
@@ -85,12 +85,10 @@ public final class Importer {
             file,
             (record, _) -> {
               checkedCount.incrementAndGet();
-              needsGenerationLevel |= record.needsGenerationLevel();
+
               hasComparedRows |= isRanked(record);
             });
-    if (needsGenerationLevel) {
-      target.checkGenerationSupport();
-    }
+
     fileToRank = hasComparedRows && !hasUniqueKeys ? file : null;
   }
 

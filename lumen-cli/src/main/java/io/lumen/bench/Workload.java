@@ -154,7 +154,7 @@ public final class Workload {
   @Option(
       names = "--generations",
       description =
-          "Give every record a time as its generation. It needs feature level 4, and later runs on"
+          "Give every record a time as its generation. Later runs on"
               + " these meters need it too.")
   public boolean isGenerationNamed;
 

@@ -24,7 +24,6 @@ import io.lumen.client.ClientOptions;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.history.HistoryRecorder;
 import io.lumen.network.Address;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Ring;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -174,11 +173,7 @@ final class BenchCommand implements Callable<Integer> {
       ring = topology.ring();
       topology.endpoints().values().forEach(endpoint -> nodeAddresses.add(endpoint.address()));
     }
-    if (workload.hasGenerations() && ring.getFeatureLevel() < Versions.GENERATION_LEVEL) {
-      throw new CommandException(
-          "--generations and --swap-percent need feature level %d, but the cluster has level %d"
-              .formatted(Versions.GENERATION_LEVEL, ring.getFeatureLevel()));
-    }
+
     var violations = new Violations();
     if (verifiedMarksFile != null) {
       verifyMarks(HighWaterMarks.load(verifiedMarksFile), options, violations);

@@ -3,11 +3,8 @@ package io.lumen.mirror;
 import io.lumen.client.ChangePage;
 import io.lumen.client.LumenClient;
 import io.lumen.metrics.Metric;
-import io.lumen.protocol.Generations;
-import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
-import io.lumen.routing.LifeCycleException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,9 +51,6 @@ public final class Mirror {
       throws IOException, InterruptedException {
     if (sources.getFirst().getClusterId() == target.getClusterId()) {
       throw new IllegalArgumentException("--from and --to name the same cluster");
-    } else if (!target.isWriteSupported(Generations.MAX_COUNT + 1, WriterTimes.NONE)) {
-      throw LifeCycleException.forFeatureLevel(
-          "the target of a mirror", target.getRing().getFeatureLevel());
     }
     Optional<FeedProgress> stored = FeedProgress.readFile(cursorFile);
     FeedProgress progress = stored.isPresent() ? stored.get() : createFirstProgress();

@@ -9,8 +9,6 @@ import io.lumen.client.LumenException;
 import io.lumen.protocol.Outcome;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +21,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The batches and retries of an import. */
 class ImporterTest {
@@ -113,23 +110,6 @@ class ImporterTest {
 
     assertThat(importRows(target, TIMEOUT, "a,9000,v\n").getSupersededCount()).isOne();
     assertThat(store.listVersions()).isEqualTo(Map.of("a", "1700000000000:none"));
-  }
-
-  @Test
-  void checkFailsIfTheFileNeedsAHigherFeatureLevel(@TempDir Path directory) throws IOException {
-    var target =
-        new MemoryTarget() {
-          @Override
-          public void checkGenerationSupport() {
-            throw new BackupException("feature level");
-          }
-        };
-    Path plainFile = Files.writeString(directory.resolve("plain.csv"), HEADER + THREE_ROWS);
-    Path countedFile = Files.writeString(directory.resolve("counted.csv"), HEADER + "a,1:5,v\n");
-
-    new Importer(target, PARSER, false, TIMEOUT).checkFile(plainFile);
-    assertThatThrownBy(() -> new Importer(target, PARSER, true, TIMEOUT).checkFile(countedFile))
-        .hasMessage("feature level");
   }
 
   /** All 16 batches share a slow link, and miss their deadline together. */

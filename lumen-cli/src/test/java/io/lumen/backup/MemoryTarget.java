@@ -18,9 +18,6 @@ class MemoryTarget implements ImportTarget {
   private long unclosedCutoffTime = Long.MAX_VALUE;
 
   @Override
-  public void checkGenerationSupport() {}
-
-  @Override
   public synchronized List<StoredVersion> readVersions(List<BackupRecord> records) {
     return records.stream()
         .map(record -> recordsByKey.get(decodeKey(record)))

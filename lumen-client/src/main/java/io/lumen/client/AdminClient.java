@@ -8,8 +8,6 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Status;
-import io.lumen.protocol.Versions;
-import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffSchedule;
 import io.lumen.ring.Member;
@@ -189,11 +187,7 @@ public final class AdminClient implements AutoCloseable {
       @Nullable CutoffSchedule schedule) {
     var request =
         new CutoffRequest(kind, CutoffInfo.toUnixSeconds(time), closeAfterSeconds, schedule);
-    // A node of release 0.3.0 would close the connection.
-    int featureLevel = getTopology().ring().getFeatureLevel();
-    if (featureLevel < Versions.GENERATION_LEVEL) {
-      throw new RefusedException(Cutoff.describeMissingLevel(featureLevel));
-    }
+
     return callSeeds(FrameType.CHANGE_CUTOFFS, request.encode()).decodeText();
   }
 

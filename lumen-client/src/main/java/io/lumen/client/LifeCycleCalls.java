@@ -3,7 +3,6 @@ package io.lumen.client;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.Versions;
 import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.RecordLifeCycle;
 import io.lumen.routing.RecordLifeCycle.Deletion;
@@ -18,15 +17,10 @@ final class LifeCycleCalls {
   /** Checks the whole call before it is split, so that a refused one has written nothing. */
   static CompletableFuture<List<Outcome>> writeRecords(
       RequestSubmitter submitter, RecordList records) {
-    if (!RecordLifeCycle.needsGenerationLevel(records)) {
-      return submitter.submitWrite(records);
+    if (RecordLifeCycle.hasClockFields(records)) {
+      RecordLifeCycle.checkClock(records, System.currentTimeMillis());
     }
-    RecordLifeCycle.checkClock(records, System.currentTimeMillis());
-    int featureLevel = submitter.getFeatureLevel();
-    return translateRefusal(
-        featureLevel < Versions.GENERATION_LEVEL
-            ? CompletableFuture.failedFuture(RecordLifeCycle.createLevelFailure(featureLevel))
-            : submitter.submitWrite(records));
+    return submitter.submitWrite(records);
   }
 
   /** If the key cannot be read, the result has that outcome, and no sequence. */
@@ -56,8 +50,7 @@ final class LifeCycleCalls {
   /** Without a write, no node would check the role or log the delete. */
   private static CompletableFuture<Deletion> reportIfAbsent(
       RequestSubmitter submitter, Router router, byte[] key, Deletion deletion) {
-    if (deletion.version().sequence() != Records.ABSENT
-        || submitter.getFeatureLevel() < Versions.GENERATION_LEVEL) {
+    if (deletion.version().sequence() != Records.ABSENT) {
       return CompletableFuture.completedFuture(deletion);
     }
     return router

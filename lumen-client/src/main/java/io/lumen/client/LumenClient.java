@@ -11,7 +11,6 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
-import io.lumen.protocol.Versions;
 import io.lumen.quorum.Failure;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
@@ -135,22 +134,6 @@ public final class LumenClient implements AutoCloseable {
   @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
   public long getClusterId() {
     return submitter.getRing().getClusterId();
-  }
-
-  /**
-   * Returns whether the present ring's feature level permits a record with these fields. If not, a
-   * write with it fetches the ring, and is refused as a whole unless the level has risen.
-   *
-   * @throws IllegalArgumentException if one is too far ahead of the clock
-   * @hidden
-   */
-  @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard hidden tag.
-  public boolean isWriteSupported(long generation, long writerTime) {
-    if (!Records.needsTrailer(generation, writerTime)) {
-      return true;
-    }
-    RecordLifeCycle.checkClock(generation, writerTime, System.currentTimeMillis());
-    return submitter.getFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
   /** Writes one reading under the UTF-8 encoding of {@code key}. */
@@ -537,7 +520,7 @@ public final class LumenClient implements AutoCloseable {
 
   /**
    * Makes every node erase the overwritten values from its files, as after a delete. It needs the
-   * write role and feature level 4.
+   * write role.
    *
    * @hidden
    */

@@ -197,10 +197,6 @@ final class RequestSubmitter {
     return readBackpressure.getMaxQueryCount();
   }
 
-  int getFeatureLevel() {
-    return workers.getFeatureLevel();
-  }
-
   Ring getRing() {
     return workers.getRing();
   }

@@ -3,7 +3,6 @@ package io.lumen.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.Versions;
 import io.lumen.quorum.Failure;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Router;
@@ -39,9 +38,6 @@ final class WorkerPool {
   private final WorkerCount workerCount;
 
   private @Nullable Topology topology;
-
-  /** A level never falls, so writes need no lock once this is set. */
-  private volatile boolean hasGenerationLevel;
 
   private volatile int activeCount = 1;
   private int nextIndex;
@@ -119,23 +115,6 @@ final class WorkerPool {
 
   Ring getRing() {
     return Objects.requireNonNull(findTopology()).ring();
-  }
-
-  /** Returns the feature level that every worker knows. Each refreshes its ring once a second. */
-  int getFeatureLevel() {
-    return hasGenerationLevel ? Versions.GENERATION_LEVEL : computeFeatureLevel();
-  }
-
-  private synchronized int computeFeatureLevel() {
-    int featureLevel = getRing().getFeatureLevel();
-    for (ClientWorker worker : workers) {
-      ClientWorker.State state = worker.findState();
-      Topology known = state == null ? null : state.directory().getTopology();
-      featureLevel =
-          known == null ? featureLevel : Math.min(featureLevel, known.ring().getFeatureLevel());
-    }
-    hasGenerationLevel = featureLevel >= Versions.GENERATION_LEVEL;
-    return featureLevel;
   }
 
   private synchronized @Nullable Topology findTopology() {

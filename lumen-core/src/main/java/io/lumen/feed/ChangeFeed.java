@@ -8,9 +8,7 @@ import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Ring;
-import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.Router;
 import io.lumen.routing.RouterEnvironment;
 import java.util.Objects;
@@ -52,8 +50,7 @@ public final class ChangeFeed {
 
   /**
    * Reads about {@code count} changes. The future fails with {@link LumenException} or {@link
-   * RecoveredException}; after the former, the same cursor is still valid. Below feature level 4,
-   * it fails with {@link LifeCycleException}.
+   * RecoveredException}; after the former, the same cursor is still valid.
    *
    * @throws IllegalArgumentException if the cursor is invalid or belongs to another filter, or
    *     {@code count} is not positive
@@ -65,10 +62,6 @@ public final class ChangeFeed {
       throw new IllegalArgumentException("count must be positive, but is " + count);
     } else if (ring == null) {
       return CompletableFuture.failedFuture(new LumenException(Outcome.UNAVAILABLE));
-    } else if (ring.getFeatureLevel() < Versions.GENERATION_LEVEL) {
-      router.getEnvironment().directory().requestRefresh(null);
-      return CompletableFuture.failedFuture(
-          LifeCycleException.forFeatureLevel("the change feed", ring.getFeatureLevel()));
     }
     return new ChangeFeed(router, filter, cursor, ring, count).listChanges();
   }

@@ -32,11 +32,6 @@ public interface LinkOwner {
     return trafficClass.getInitialCreditBytes();
   }
 
-  /** Returns whether the paths to all peers are delayed, which points to the owner's own link. */
-  default boolean areAllPathsDelayed() {
-    return false;
-  }
-
   /** Returns what answers the requests of the other end. Only a node has any to answer. */
   default ConnectionHandler createRequestHandler() {
     throw new ProtocolException("A client received a request");

@@ -64,11 +64,6 @@ public final class LinkPool {
     }
   }
 
-  /** See {@link LinkOwner#areAllPathsDelayed}. */
-  public boolean areAllPathsDelayed() {
-    return owner.areAllPathsDelayed();
-  }
-
   /** Returns the link to a disk, counts it as used, and starts to connect it if necessary. */
   public Link openLink(long diskId) {
     Link link = getLink(diskId);

@@ -11,7 +11,6 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Status;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Router;
@@ -64,7 +63,7 @@ public final class CountRequest {
    */
   public static CompletableFuture<PrefixCounts> countKeys(Router router, SilentQuery query) {
     Ring ring = router.getEnvironment().directory().getRing();
-    if (ring == null || ring.getFeatureLevel() < Versions.GENERATION_LEVEL) {
+    if (ring == null) {
       return CountingPass.countKeys(router, query);
     }
     var request = new CountRequest(router.getEnvironment(), query, ring);

@@ -5,7 +5,6 @@ import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.ProtocolException;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.IntervalQuery;
 import io.lumen.routing.Router;
@@ -50,12 +49,12 @@ final class SilentSummary implements IntervalQuery.Collector {
     cutoff = localCutoff;
   }
 
-  /** Summarizes the first partitions of {@code range}. Below feature level 4, none is agreed. */
+  /** Summarizes the first partitions of {@code range}. */
   static CompletableFuture<SilentSummary> request(
       Router router, PartitionRange range, SilentQuery query) {
     RouterEnvironment environment = router.getEnvironment();
     long localCutoff = query.filter().computeCutoff(environment.scheduler().getUnixMillis());
-    if (environment.directory().getFeatureLevel() < Versions.GENERATION_LEVEL) {
+    if (environment.directory().getRing() == null) {
       return CompletableFuture.completedFuture(
           new SilentSummary(range.first(), range.getEndPosition(), localCutoff));
     }

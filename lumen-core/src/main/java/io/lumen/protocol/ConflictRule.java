@@ -10,19 +10,6 @@ public enum ConflictRule {
   PREFER_STORED;
 
   /**
-   * Returns whether the value that two homes hold wins at a ring's {@code featureLevel}. Otherwise
-   * the earlier receive time decides, as in release 0.3.0.
-   */
-  public static boolean requiresMajority(int featureLevel) {
-    return featureLevel >= Versions.GENERATION_LEVEL;
-  }
-
-  /** Returns the rule for a copy that only one peer is known to hold. */
-  public static ConflictRule selectForPeerCopy(int featureLevel) {
-    return requiresMajority(featureLevel) ? PREFER_STORED : EARLIER_RECEIVE_TIME;
-  }
-
-  /**
    * Returns the rule for the next vote of a quorum, whose old homes come first. A new home may have
    * a value from before the ring change.
    */

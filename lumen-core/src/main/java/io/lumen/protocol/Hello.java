@@ -79,21 +79,6 @@ public record Hello(
         admitsFurtherLinks);
   }
 
-  public Hello withVersions(Versions newVersions) {
-    return new Hello(
-        clusterId,
-        diskId,
-        runId,
-        recoveredCommit,
-        isReceiverRolledBack,
-        receiverDiskId,
-        newVersions,
-        votingEpoch,
-        witnessed,
-        unixMillis,
-        admitsFurtherLinks);
-  }
-
   public Hello withClock(long nowMillis) {
     return new Hello(
         clusterId,

@@ -3,9 +3,8 @@ package io.lumen.protocol;
 /** The byte that stands for a record's {@link Outcome} in a vote, and in a forwarded reply. */
 public final class OutcomeCodes {
   /**
-   * The record has no outcome yet, and a read decides it. A home reports that for a sealed key, and
-   * below {@link Versions#GENERATION_LEVEL} for a generation that is not the stored one. It never
-   * reaches a caller.
+   * The record has no outcome yet, and a read decides it. A home of release 0.4.0 reports that for
+   * a sealed key. It never reaches a caller.
    */
   public static final int UNDECIDED = 6;
 

@@ -29,7 +29,7 @@ public final class ValueLimits {
         && Records.getSequence(keys, offset) == Records.ABSENT;
   }
 
-  /** Sets the cover flag of a key that has a limit. It needs {@link Versions#GENERATION_LEVEL}. */
+  /** Sets the cover flag of a key that has a limit. */
   public static void setCoverFlag(ByteBuffer keys, int offset) {
     keys.putLong(
         offset + Records.VALUE_HASH_OFFSET, Records.getValueHash(keys, offset) | COVER_FLAG);

@@ -8,8 +8,8 @@ import java.util.function.LongPredicate;
 /**
  * What a read does if its votes have different values for the newest version of a key.
  *
- * <p>Invariant from feature level 4 on: a value that two old homes hold is replaced only by a read
- * during which one of them is DOWN and does not answer. See journal/decisions/majority-value.md.
+ * <p>Invariant: a value that two old homes hold is replaced only by a read during which one of them
+ * is DOWN and does not answer. See journal/decisions/majority-value.md.
  *
  * @param isResolving whether the read decides conflicts. It then waits for each old home that it
  *     has asked.
@@ -17,7 +17,7 @@ import java.util.function.LongPredicate;
  *     decision does not need
  */
 public record ConflictPolicy(boolean requiresMajority, boolean isResolving, int absentMask) {
-  /** Writes back the value with the earlier receive time, as release 0.3.0 does. */
+  /** For a client, which writes nothing back: the read is disputed, and a node repeats it. */
   public static final ConflictPolicy PREFER_EARLIER = new ConflictPolicy(false, false, 0);
 
   /** Leaves the key to a read with {@link #createResolving}, so that no other key waits. */

@@ -364,9 +364,7 @@ public final class HomeGroup {
     long reportedCount = peer.missedCopyCount;
     peer.missedCopyCount = 0;
     var body = new ByteSink().putShort(replicaSet.ranges().get(0).first()).putLong(reportedCount);
-    if (reportedCount > 0 && links.areAllPathsDelayed()) {
-      body.putBoolean(true);
-    }
+
     peer.link.sendPaced(
         pacer,
         FrameType.PROBE,

@@ -11,13 +11,11 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.ProtocolException;
-import io.lumen.protocol.Versions;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -47,7 +45,7 @@ public final class MetricsReporter implements RequestMetrics {
   private final Scheduler scheduler;
   private final LinkPool links;
   private final RandomGenerator random;
-  private final IntSupplier featureLevel;
+
   private final ByteSink entries = new ByteSink();
   private final Map<Failure, Long> failureCounts = new ConcurrentHashMap<>();
 
@@ -60,9 +58,8 @@ public final class MetricsReporter implements RequestMetrics {
   /** Until a request has been answered, the nodes may be overloaded. */
   private long intervalNanos = SECONDS.toNanos(1);
 
-  public MetricsReporter(
-      Scheduler scheduler, LinkPool links, RandomGenerator random, IntSupplier featureLevel) {
-    this.featureLevel = featureLevel;
+  public MetricsReporter(Scheduler scheduler, LinkPool links, RandomGenerator random) {
+
     this.scheduler = scheduler;
     this.links = links;
     this.random = random;
@@ -84,9 +81,7 @@ public final class MetricsReporter implements RequestMetrics {
 
   @Override
   public void recordEvents(Event event, long count, int latencyMicros) {
-    if (event == Event.STALE_GENERATION && featureLevel.getAsInt() < Versions.GENERATION_LEVEL) {
-      return; // A node of release 0.3.0 would close the connection.
-    }
+
     if (latencyMicros > 0) {
       intervalNanos =
           Math.min(INTERVAL_PER_LATENCY * MICROSECONDS.toNanos(latencyMicros), MAX_INTERVAL_NANOS);

@@ -8,19 +8,15 @@ import java.nio.ByteBuffer;
  * What a home says about itself in reply to a PROBE.
  *
  * @param hasInputBacklog whether it lags behind the input of this connection
- * @param senderCount the senders that forward to it or relay through it, with the one that asks.
- *     Only senders of release 0.3.0 use it.
  */
 public record ProbeReply(
-    boolean refusesNewKeys,
-    boolean hasInputBacklog,
-    int senderCount,
-    boolean mayRefuseLargerValues) {
+    boolean refusesNewKeys, boolean hasInputBacklog, boolean mayRefuseLargerValues) {
+
   public ByteBuffer encode() {
     return new ByteSink()
         .putBoolean(refusesNewKeys)
         .putBoolean(hasInputBacklog)
-        .putInt(senderCount)
+        .putInt(0) // Reserved.
         .putBoolean(mayRefuseLargerValues)
         .toBuffer();
   }
@@ -34,10 +30,10 @@ public record ProbeReply(
 
   static ProbeReply decode(ByteBuffer body) {
     var source = new ByteSource(body);
+    boolean refusesNewKeys = source.getBoolean();
+    boolean hasInputBacklog = source.getBoolean();
+    source.getInt();
     return new ProbeReply(
-        source.getBoolean(),
-        source.getBoolean(),
-        Math.max(1, source.getInt()),
-        source.hasRemaining() && source.getBoolean());
+        refusesNewKeys, hasInputBacklog, source.hasRemaining() && source.getBoolean());
   }
 }

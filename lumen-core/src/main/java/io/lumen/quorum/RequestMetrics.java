@@ -25,7 +25,6 @@ public interface RequestMetrics {
     /** A byte of records was sent to a home over the network. */
     REPLICATED_BYTE,
 
-    /** Nodes know it from {@link io.lumen.protocol.Versions#GENERATION_LEVEL} on. */
     STALE_GENERATION;
 
     private static final Event[] EVENTS = values();

@@ -2,7 +2,6 @@ package io.lumen.ring;
 
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
-import io.lumen.protocol.Versions;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -137,11 +136,6 @@ public record Cutoff(
             formatTime(time),
             getState(nowUnixMillis).getLabel(),
             failure.isEmpty() ? "" : ": " + failure);
-  }
-
-  public static String describeMissingLevel(int featureLevel) {
-    return "cut-offs need feature level %d, but the cluster has %d"
-        .formatted(Versions.GENERATION_LEVEL, featureLevel);
   }
 
   public static String describeAbsence(long time) {

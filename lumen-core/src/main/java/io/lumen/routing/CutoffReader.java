@@ -12,7 +12,6 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
@@ -49,9 +48,7 @@ public final class CutoffReader {
   /** As {@link Router#readEach}. {@code keys} must stay unchanged until the future completes. */
   public CompletableFuture<ReadResult> readEach(long time, RecordList keys) {
     Ring ring = environment.directory().getRing();
-    return ring == null || ring.getFeatureLevel() < Versions.GENERATION_LEVEL
-        ? failWithoutCutoffs()
-        : new Read(time, keys).start(ring);
+    return ring == null ? failWithoutRing() : new Read(time, keys).start(ring);
   }
 
   /**
@@ -71,8 +68,8 @@ public final class CutoffReader {
     KeyListing.checkScanArguments(cursor, partitions, count);
     byte[] pattern = glob == null ? new byte[] {'*'} : glob;
     GlobPattern.checkLength(pattern);
-    if (environment.getFeatureLevel() < Versions.GENERATION_LEVEL) {
-      return failWithoutCutoffs();
+    if (environment.directory().getRing() == null) {
+      return failWithoutRing();
     }
     long from = cursor == 0 ? partitions.getStartPosition() : cursor;
     long to = partitions.getEndPosition();
@@ -100,13 +97,9 @@ public final class CutoffReader {
     return new ScanPage(records, end >= to ? 0 : end);
   }
 
-  private <T> CompletableFuture<T> failWithoutCutoffs() {
+  private <T> CompletableFuture<T> failWithoutRing() {
     environment.directory().requestRefresh(null);
-    int featureLevel = environment.getFeatureLevel();
-    return CompletableFuture.failedFuture(
-        featureLevel == 0
-            ? new LumenException(Outcome.UNAVAILABLE)
-            : new LifeCycleException(Cutoff.describeMissingLevel(featureLevel)));
+    return CompletableFuture.failedFuture(new LumenException(Outcome.UNAVAILABLE));
   }
 
   /** The keys of each replica set are read one frame after another. A reply answers a prefix. */

@@ -69,7 +69,7 @@ final class KeyUnion implements IntervalQuery.Collector {
       filter.encode(parameters);
     }
     if (isExport || isStart) {
-      // A home of release 0.3.0 ignores them.
+
       parameters.putBoolean(isExport).putBoolean(isStart);
       if (pattern != null) {
         parameters.putBytes(pattern);

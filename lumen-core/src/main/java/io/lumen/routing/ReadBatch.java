@@ -2,7 +2,6 @@ package io.lumen.routing;
 
 import io.lumen.network.Link;
 import io.lumen.protocol.ByteSource;
-import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
@@ -76,7 +75,6 @@ final class ReadBatch extends Batch {
       return ConflictPolicy.createResolving(destination.homes().getReplicaSet(), directory::isDown);
     }
     return destination.coordinator().mayWriteBack()
-            && ConflictRule.requiresMajority(directory.getFeatureLevel())
         ? ConflictPolicy.REPORT
         : ConflictPolicy.PREFER_EARLIER;
   }

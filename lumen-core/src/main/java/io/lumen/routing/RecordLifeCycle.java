@@ -12,7 +12,6 @@ import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.Status;
-import io.lumen.protocol.Versions;
 import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.ForcedEpoch;
 import io.lumen.ring.Member;
@@ -64,14 +63,10 @@ public final class RecordLifeCycle {
    *
    * @param writerTime may be {@link WriterTimes#NONE}
    * @throws IllegalArgumentException if one is too far ahead of the clock
-   * @throws LifeCycleException if it needs a feature level that the ring lacks
    */
   public void checkWritable(long generation, long writerTime) {
     if (Records.needsTrailer(generation, writerTime)) {
       checkClock(generation, writerTime, environment.limitClock().getAsLong());
-      if (lacksGenerationLevel()) {
-        throw createLevelFailure(environment.getFeatureLevel());
-      }
     }
   }
 
@@ -88,13 +83,11 @@ public final class RecordLifeCycle {
     }
   }
 
-  /** Returns whether a home of release 0.3.0 cannot store one of the records. */
-  public static boolean needsGenerationLevel(RecordList records) {
+  /** Returns whether one of the records has a field that {@link #checkClock} may refuse. */
+  public static boolean hasClockFields(RecordList records) {
     ByteBuffer buffer = records.getBuffer();
     for (int index = 0; index < records.size(); index++) {
-      int offset = records.getOffset(index);
-      if (Records.hasGenerationTrailer(buffer.getInt(offset))
-          || Records.isResetMarker(buffer, offset)) {
+      if (Records.hasGenerationTrailer(buffer.getInt(records.getOffset(index)))) {
         return true;
       }
     }
@@ -104,13 +97,10 @@ public final class RecordLifeCycle {
   /** Starts {@code write} if the records may be written. A delay would let later writes pass it. */
   <T> CompletableFuture<T> runIfWritable(RecordList records, Supplier<CompletableFuture<T>> write) {
     try {
-      if (needsGenerationLevel(records)) {
+      if (hasClockFields(records)) {
         checkClock(records, environment.limitClock().getAsLong());
-        if (lacksGenerationLevel()) {
-          throw createLevelFailure(environment.getFeatureLevel());
-        }
       }
-    } catch (IllegalArgumentException | LifeCycleException e) {
+    } catch (IllegalArgumentException e) {
       return CompletableFuture.failedFuture(e);
     }
     return write.get();
@@ -118,29 +108,16 @@ public final class RecordLifeCycle {
 
   /**
    * Makes all outcomes UNAVAILABLE if the router has refused records that had passed an earlier
-   * check: the clock was set back since, or its ring has a lower feature level. None of them was
-   * sent, but other parts of the caller's request may be saved. Any other failure is thrown.
+   * check: the clock was set back since. None of them was sent, but other parts of the caller's
+   * request may be saved. Any other failure is thrown.
    */
   public static Outcome[] refuseWrites(Throwable failure, Outcome[] outcomes) {
     Throwable cause = LumenException.unwrap(failure);
-    if (!(cause instanceof IllegalArgumentException || cause instanceof LifeCycleException)) {
+    if (!(cause instanceof IllegalArgumentException)) {
       throw new CompletionException(cause);
     }
     Arrays.fill(outcomes, Outcome.UNAVAILABLE);
     return outcomes;
-  }
-
-  /** Creates the refusal of records that {@link #needsGenerationLevel}. */
-  public static LifeCycleException createLevelFailure(int featureLevel) {
-    return LifeCycleException.forFeatureLevel(
-        "a reset, a reading's time, or a generation above %d,".formatted(Generations.MAX_COUNT),
-        featureLevel);
-  }
-
-  /** Returns false without a ring, because a write then ends as UNAVAILABLE. */
-  private boolean lacksGenerationLevel() {
-    return environment.directory().getRing() != null
-        && environment.getFeatureLevel() < Versions.GENERATION_LEVEL;
   }
 
   /**
@@ -203,8 +180,7 @@ public final class RecordLifeCycle {
   /**
    * Tells the homes that a client's {@link #deleteCurrent} has found no sequence, so that they
    * check its role and log the delete as they would with a write. The future has the reason for a
-   * refusal, or null. It fails with {@link LumenException} if no home answers. Call it only at
-   * {@link Versions#GENERATION_LEVEL}.
+   * refusal, or null. It fails with {@link LumenException} if no home answers.
    */
   public CompletableFuture<@Nullable String> reportAbsentDelete(byte[] key) {
     var refusalReason = new CompletableFuture<@Nullable String>();

@@ -2,7 +2,6 @@ package io.lumen.routing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lumen.protocol.Versions;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.PeerState;
 import io.lumen.quorum.ReadRound;
@@ -107,7 +106,8 @@ final class ReplicaSetState {
   }
 
   private RoutePolicy.Mode selectMode(Operation operation, long nowNanos) {
-    if (isLocal() || (operation.kind == OperationKind.LISTING && !mayForwardListings())) {
+    // A node forwards no listing, so a listing takes at most two hops.
+    if (isLocal() || (operation.kind == OperationKind.LISTING && isNode)) {
       return RoutePolicy.Mode.DIRECT_ONLY;
     }
     boolean prefersDirect =
@@ -121,11 +121,6 @@ final class ReplicaSetState {
           case RELAYED_WRITE, RELAYED_READ -> false;
         };
     return prefersDirect ? RoutePolicy.Mode.DIRECT_FIRST : RoutePolicy.Mode.FORWARDED;
-  }
-
-  /** A node forwards none, so a listing takes at most two hops. */
-  private boolean mayForwardListings() {
-    return !isNode && directory.getFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
   /** Returns the time between two packets that the coordinator, or a quorum of homes, grants. */

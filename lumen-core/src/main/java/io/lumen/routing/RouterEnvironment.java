@@ -33,10 +33,6 @@ public record RouterEnvironment(
     LongSupplier limitClock) {
   private static final long LINK_EXPIRY_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  int getFeatureLevel() {
-    return directory.getFeatureLevel();
-  }
-
   boolean isNode() {
     return localDiskId.getAsLong() != 0;
   }
@@ -57,7 +53,7 @@ public record RouterEnvironment(
         directory,
         links,
         Pacer.forClient(scheduler, config.lingerNanos()),
-        new MetricsReporter(scheduler, links, random, directory::getFeatureLevel),
+        new MetricsReporter(scheduler, links, random),
         random,
         () -> 0,
         scheduler::getUnixMillis);

@@ -4,7 +4,6 @@ import io.lumen.client.RecordList;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.OutcomeCodes;
-import io.lumen.protocol.Versions;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
@@ -14,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Resolves the records of one write that ended as {@link OutcomeCodes#UNDECIDED}: it reads their
  * keys, and sends those that do not conflict with the stored value again, unchanged. A higher
- * stored version does not stand for a record in a cut-off, so it decides the outcome only below the
- * feature level that has cut-offs.
+ * stored version does not stand for a record in a cut-off, so it decides no outcome.
  *
  * <p>A record that a quorum has acknowledged with different outcomes is not sent again. It gets the
  * outcome that the read implies, whose result is on a quorum.
@@ -100,13 +98,9 @@ final class UndecidedRecords implements Request.Resolver {
       // Only a recovery that has lost the record leaves a lower version.
       return Objects.requireNonNullElse(impliedOutcome, Outcome.TIMEOUT);
     }
-    boolean hasGenerationLevel = environment.getFeatureLevel() >= Versions.GENERATION_LEVEL;
-    if (impliedOutcome == Outcome.CONFLICT || (impliedOutcome != null && !hasGenerationLevel)) {
+    if (impliedOutcome == Outcome.CONFLICT) {
       return impliedOutcome;
     }
-    boolean canBeStored =
-        hasGenerationLevel
-            || request.getRecords().getGeneration(index) == stored.getGeneration(storedIndex);
-    return canBeStored && scheduler.getNanos() - request.deadlineNanos < 0 ? null : Outcome.TIMEOUT;
+    return scheduler.getNanos() - request.deadlineNanos < 0 ? null : Outcome.TIMEOUT;
   }
 }

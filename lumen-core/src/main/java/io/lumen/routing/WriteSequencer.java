@@ -4,7 +4,6 @@ import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.ValueLimits;
-import io.lumen.protocol.Versions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -149,11 +148,7 @@ final class WriteSequencer {
       WriteChain chain = removeFirst(queue.waitingChains);
       if (needsCover(chain)) {
         queue.activeCount++;
-        readCover(
-            queue,
-            chain,
-            chain.startCover(),
-            environment.getFeatureLevel() < Versions.GENERATION_LEVEL);
+        readCover(queue, chain, chain.startCover(), false);
       }
     }
   }

@@ -2,16 +2,15 @@ package io.lumen.kafka;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.lumen.client.AdminClient;
 import io.lumen.client.ClusterChangedException;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
+import io.lumen.routing.RecordLifeCycle;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -51,7 +50,7 @@ final class BatchWriter {
 
   private enum Readiness {
     READY,
-    NEEDS_UPGRADE,
+
     /** Valid by its timestamp, so that a replay would store it. It counts as {@code OVERLOADED}. */
     AHEAD_OF_CLOCK
   }
@@ -65,10 +64,7 @@ final class BatchWriter {
   }
 
   private record Attempt(
-      PendingBatch batch,
-      boolean needsUpgrade,
-      long startNanos,
-      CompletableFuture<List<Outcome>> outcomes) {}
+      PendingBatch batch, long startNanos, CompletableFuture<List<Outcome>> outcomes) {}
 
   /** A batch that is still in the window at {@code nanos} is stalled. */
   private record StallDeadline(PendingBatch batch, long nanos) {}
@@ -116,16 +112,11 @@ final class BatchWriter {
       byteCapacity += record.getPayloadBytes() + ENCODING_OVERHEAD_BYTES;
     }
     var ready = new RecordGroup(Readiness.READY, batch.getRecords().size(), byteCapacity);
-    var unsupported = new RecordGroup(Readiness.NEEDS_UPGRADE, 0, 0);
+
     var early = new RecordGroup(Readiness.AHEAD_OF_CLOCK, 0, 0);
     for (PendingRecord record : batch.getRecords()) {
       try {
-        RecordGroup group =
-            switch (getReadiness(record)) {
-              case READY -> ready;
-              case NEEDS_UPGRADE -> unsupported;
-              case AHEAD_OF_CLOCK -> early;
-            };
+        RecordGroup group = getReadiness(record) == Readiness.READY ? ready : early;
         encodeRecord(record, group.encodedRecords());
         group.records().add(record);
       } catch (IllegalArgumentException e) {
@@ -133,13 +124,9 @@ final class BatchWriter {
       }
     }
     // The first group that has records keeps the batch, and so its backoff.
-    RecordGroup first = ready;
-    for (RecordGroup group : List.of(unsupported, early)) {
-      if (first.records().isEmpty()) {
-        first = group;
-      } else if (!group.records().isEmpty()) {
-        startAttempt(batch.createSibling(group.records()), group);
-      }
+    RecordGroup first = ready.records().isEmpty() ? early : ready;
+    if (!ready.records().isEmpty() && !early.records().isEmpty()) {
+      startAttempt(batch.createSibling(early.records()), early);
     }
     batch.retainRecords(first.records());
     startAttempt(batch, first);
@@ -150,9 +137,8 @@ final class BatchWriter {
    */
   private Readiness getReadiness(PendingRecord record) {
     try {
-      return client.isWriteSupported(record.generation(), record.time())
-          ? Readiness.READY
-          : Readiness.NEEDS_UPGRADE;
+      RecordLifeCycle.checkClock(record.generation(), record.time(), client.getUnixMillis());
+      return Readiness.READY;
     } catch (IllegalArgumentException e) {
       if (isWritableAfter(record, MAX_CLOCK_WAIT)) {
         retryWarning.logWarning(record.source(), "cause=" + e.getMessage());
@@ -164,9 +150,8 @@ final class BatchWriter {
 
   private boolean isWritableAfter(PendingRecord record, Duration delay) {
     try {
-      client.isWriteSupported(
-          Math.max(0, record.generation() - delay.toMillis()),
-          Math.max(0, record.time() - delay.toSeconds()));
+      RecordLifeCycle.checkClock(
+          record.generation(), record.time(), client.getUnixMillis() + delay.toMillis());
       return true;
     } catch (IllegalArgumentException e) {
       return false;
@@ -205,8 +190,7 @@ final class BatchWriter {
     long nowNanos = clock.getAsLong();
     stallDeadlines.add(new StallDeadline(batch, nowNanos + stallTimeoutNanos));
     CompletableFuture<List<Outcome>> result = client.writeRecords(group.encodedRecords());
-    var attempt =
-        new Attempt(batch, group.readiness() == Readiness.NEEDS_UPGRADE, nowNanos, result);
+    var attempt = new Attempt(batch, nowNanos, result);
     result.whenComplete((outcomes, failure) -> completedAttempts.add(attempt));
   }
 
@@ -283,21 +267,13 @@ final class BatchWriter {
     }
   }
 
-  /**
-   * A refusal for the cluster's feature level becomes {@code OVERLOADED}, so that its records wait
-   * like the new keys of full nodes. No retry removes another failure, such as a revoked token.
-   */
-  private List<Outcome> getOutcomes(Attempt attempt) {
+  /** No retry removes the failure of a whole call, such as a revoked token. */
+  private static List<Outcome> getOutcomes(Attempt attempt) {
     try {
       return attempt.outcomes().join();
     } catch (CompletionException e) {
       Throwable cause = LumenException.unwrap(e);
-      // The subclasses are failures of the connection.
-      if (attempt.needsUpgrade() && cause.getClass() == AdminClient.RefusedException.class) {
-        List<PendingRecord> records = attempt.batch().getRecords();
-        retryWarning.logWarning(records.get(0).source(), "cause=" + cause.getMessage());
-        return Collections.nCopies(records.size(), Outcome.OVERLOADED);
-      }
+
       String remedy = cause instanceof ClusterChangedException ? ". " + REWIND_ADVICE : "";
       throw new ConnectException("Lumen refused a write: " + cause.getMessage() + remedy, cause);
     }

@@ -66,11 +66,6 @@ final class ConnectingClient implements SinkClient, AutoCloseable {
   }
 
   @Override
-  public boolean isWriteSupported(long generation, long writerTime) {
-    return connection.join().isWriteSupported(generation, writerTime);
-  }
-
-  @Override
   public CompletableFuture<List<Outcome>> writeRecords(RecordList records) {
     return connection.join().putAllAsync(records);
   }

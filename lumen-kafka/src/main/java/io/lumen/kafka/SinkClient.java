@@ -18,12 +18,5 @@ interface SinkClient {
   /** Returns the index of the replica set of each of Lumen's partitions. */
   int[] getReplicaSetIndexes();
 
-  /**
-   * Returns false if a write with these fields may be refused until the cluster is upgraded.
-   *
-   * @throws IllegalArgumentException if one is too far ahead of the clock
-   */
-  boolean isWriteSupported(long generation, long writerTime);
-
   CompletableFuture<List<Outcome>> writeRecords(RecordList records);
 }

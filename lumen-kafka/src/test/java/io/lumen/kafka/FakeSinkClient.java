@@ -4,8 +4,6 @@ import io.lumen.client.AdminClient;
 import io.lumen.client.LumenClient;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Records;
-import io.lumen.routing.RecordLifeCycle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +16,7 @@ final class FakeSinkClient implements SinkClient {
   final List<Write> writes = new ArrayList<>();
   final int[] setIndexes = new int[LumenClient.PARTITION_COUNT];
   boolean isConnected = true;
-  boolean isUpgraded = true;
+
   long clusterId = 1;
   long unixMillis = System.currentTimeMillis();
 
@@ -31,15 +29,6 @@ final class FakeSinkClient implements SinkClient {
   /** The constructor is not public. */
   static RuntimeException createRefusal(String reason) {
     return ReflectionSupport.newInstance(AdminClient.RefusedException.class, reason);
-  }
-
-  /** Runs {@code completer}, unless the client would refuse the write for the feature level. */
-  void answerWrite(Write write, Runnable completer) {
-    if (isUpgraded || !RecordLifeCycle.needsGenerationLevel(write.records())) {
-      completer.run();
-    } else {
-      write.outcomes().completeExceptionally(createRefusal("needs feature level 4"));
-    }
   }
 
   @Override
@@ -60,12 +49,6 @@ final class FakeSinkClient implements SinkClient {
   @Override
   public int[] getReplicaSetIndexes() {
     return setIndexes.clone();
-  }
-
-  @Override
-  public boolean isWriteSupported(long generation, long writerTime) {
-    RecordLifeCycle.checkClock(generation, writerTime, unixMillis);
-    return isUpgraded || !Records.needsTrailer(generation, writerTime);
   }
 
   @Override

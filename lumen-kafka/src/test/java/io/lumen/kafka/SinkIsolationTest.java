@@ -170,21 +170,6 @@ class SinkIsolationTest {
     assertCatchesUp();
   }
 
-  @Test
-  void recordsThatWaitForTheUpgradeStopNoOtherAndAreStoredAfterIt() {
-    client.isUpgraded = false;
-    generationByOffset = offset -> isNewKey(offset) ? 1_700_000_000_000L : 0;
-
-    runPolls(3_000, POLL_RECORDS / 2);
-
-    assertThat(findFirstUnfinishedOffset(offset -> !isNewKey(offset)))
-        .as("the other records are at most a second behind")
-        .isGreaterThan(endOffset - 1_000 / POLL_MILLIS * POLL_RECORDS / 2);
-    assertThat(pipeline.getMetrics().getDeferredTotal()).isPositive();
-    client.isUpgraded = true;
-    assertCatchesUp();
-  }
-
   @ParameterizedTest
   @EnumSource(names = {"UNAVAILABLE", "FULL"})
   void expiryOfDeferredRecordsFailsTheTaskAndIsNotCommitted(Health health) {
@@ -460,7 +445,7 @@ class SinkIsolationTest {
     for (Write write : client.writes) {
       int setIndex = write.records().getKey(0)[0];
       switch (healthBySet[setIndex]) {
-        case HEALTHY -> client.answerWrite(write, () -> completeWrite(write, Outcome.SAVED));
+        case HEALTHY -> completeWrite(write, Outcome.SAVED);
         case UNAVAILABLE -> completeWrite(write, Outcome.UNAVAILABLE);
         case SLOW -> {
           if (nowMillis % 200 == 0 && !answeredSets.get(setIndex)) {

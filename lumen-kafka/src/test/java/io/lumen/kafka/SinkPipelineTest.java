@@ -320,31 +320,6 @@ class SinkPipelineTest {
   }
 
   @Test
-  void recordThatNeedsTheUpgradeWaitsForItAndDelaysNoOther() {
-    client.isUpgraded = false;
-    pipeline.putRecords(
-        List.of(
-            createRecord(0, 1), createRecordOfGeneration(GENERATION), createRecordOfGeneration(1)));
-    for (int attempt = 0; attempt < 10; attempt++) {
-      takeWrites(0)
-          .forEach(write -> client.answerWrite(write, () -> completeWrite(write, () -> SAVED)));
-      advanceClock(2_000);
-    }
-    assertThat(finishedOffsets.getFirst().stream()).containsExactly(0, 2);
-    assertThat(getCommittableOffset(0)).isEqualTo(1);
-
-    client.isUpgraded = true;
-    advanceClock(2_000);
-    writes.forEach(write -> completeWrite(write, () -> SAVED));
-    advanceClock(0);
-
-    assertThat(getCommittableOffset(0)).isEqualTo(3);
-    assertThat(pipeline.getMetrics())
-        .extracting("savedTotal", "invalidTotal")
-        .containsExactly(3L, 0L);
-  }
-
-  @Test
   void refusedTokenFailsTheTaskAlsoForARecordWithAGeneration() {
     pipeline.putRecords(List.of(createRecordOfGeneration(GENERATION)));
     writes.getFirst().outcomes().completeExceptionally(FakeSinkClient.createRefusal("read token"));

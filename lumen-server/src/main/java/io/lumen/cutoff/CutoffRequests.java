@@ -1,7 +1,6 @@
 package io.lumen.cutoff;
 
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffList;
 import io.lumen.ring.CutoffRequest;
@@ -100,9 +99,7 @@ public final class CutoffRequests {
     CutoffSchedule schedule = request.schedule();
     long nowMillis = scheduler.getUnixMillis();
     long leadSeconds = request.time() - nowMillis / 1000;
-    if (ring.getFeatureLevel() < Versions.GENERATION_LEVEL) {
-      return Cutoff.describeMissingLevel(ring.getFeatureLevel());
-    } else if (schedule != null && !schedule.hasKnownZone()) {
+    if (schedule != null && !schedule.hasKnownZone()) {
       return "the node's JDK does not know the time zone '%s'".formatted(schedule.zoneId());
     } else if (request.kind() == CutoffRequest.Kind.DROP) {
       if (leadSeconds > 0 && ring.getCutoffs().hasScheduled(request.time())) {

@@ -36,9 +36,6 @@ public final class NetworkCheck {
 
   private static final int NO_GOSSIP_ROUND_COUNT = 10;
 
-  /** A round without a prompt answer counts this often: a congested queue is empty at times. */
-  private static final int DELAYED_ROUND_COUNT = 5;
-
   private final NodeContext context;
   private final Membership membership;
   private final PeerLinks links;
@@ -47,7 +44,7 @@ public final class NetworkCheck {
   private final Map<Long, PeerPath> paths = new LinkedHashMap<>();
   private long receivedByteCount;
   private int isolatedRoundCount;
-  private int remainingDelayedRoundCount;
+
   private volatile boolean hasWorkingPath;
   private volatile boolean hasCongestedPath;
 
@@ -95,7 +92,7 @@ public final class NetworkCheck {
     List<PeerPath> answered = paths.values().stream().filter(PeerPath::wasAnswered).toList();
     hasWorkingPath = !answered.isEmpty();
     hasCongestedPath = paths.values().stream().anyMatch(PeerPath::isCongested);
-    checkDelays(answered);
+
     checkTcp(hasWorkingPath);
     checkUdp(answered);
     Set<Long> targets = selectTargets();
@@ -124,14 +121,6 @@ public final class NetworkCheck {
     PeerPath path = paths.get(diskId);
     return path != null
         && (path.getTcpFailureCount() >= MIN_FAILURE_ROUND_COUNT || path.getUdpFailureCount() > 0);
-  }
-
-  private void checkDelays(List<PeerPath> answered) {
-    remainingDelayedRoundCount =
-        paths.size() > 1 && answered.stream().allMatch(PeerPath::wasAnswerDelayed)
-            ? DELAYED_ROUND_COUNT
-            : Math.max(0, remainingDelayedRoundCount - 1);
-    links.setAllPathsDelayed(remainingDelayedRoundCount > 0);
   }
 
   private void checkTcp(boolean hasAnswer) {

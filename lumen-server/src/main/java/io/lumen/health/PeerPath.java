@@ -12,7 +12,6 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,15 +33,12 @@ final class PeerPath {
   /** Spans a link's request timeout, after which a congested connection is replaced. */
   private static final int CONGESTED_ROUND_COUNT = 5;
 
-  /** A probe is delayed if its round trip exceeds the link's minimum by more than this. */
-  private static final long MAX_PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
   private final long diskId;
   private final Membership membership;
   private final PeerLinks links;
   private boolean isProbing;
   private boolean wasAnswered;
-  private boolean wasAnswerDelayed;
+
   private boolean hasConnectedDuringFailure;
   private int tcpFailureCount;
   private int udpFailureCount;
@@ -94,9 +90,7 @@ final class PeerPath {
         links.markClockStale(diskId);
       }
       wasAnswered = true;
-      wasAnswerDelayed =
-          link.isEstablished()
-              && roundTripNanos - link.getMinRoundTripNanos() > MAX_PROBE_DELAY_NANOS;
+
       unansweredRoundCount = 0;
     }
   }
@@ -146,11 +140,6 @@ final class PeerPath {
    */
   boolean isCongested() {
     return remainingCongestedRoundCount > 0;
-  }
-
-  /** Returns whether the latest answer was delayed. */
-  boolean wasAnswerDelayed() {
-    return wasAnswerDelayed;
   }
 
   boolean wasAnswered() {

@@ -6,7 +6,6 @@ import io.lumen.membership.Membership;
 import io.lumen.membership.Problem;
 import io.lumen.membership.Problem.Effect;
 import io.lumen.peer.NodeContext;
-import io.lumen.protocol.Versions;
 
 /**
  * Feeds the {@link SlownessDetector} on the heartbeat thread, because a starved event loop may run
@@ -23,7 +22,7 @@ final class SlownessCheck {
   private final PauseDetector pauses;
   private final NetworkCheck networkCheck;
   private final InboundProbe probe;
-  private volatile Tick latestTick = new Tick(false, false, 0, 0, 0, 0, 0);
+  private volatile Tick latestTick = new Tick(false, false, 0, 0, 0, 0);
   private Tick windowStartTick = latestTick;
 
   /**
@@ -38,7 +37,6 @@ final class SlownessCheck {
       boolean wasCommitSlow,
       long lagNanos,
       long droppedCount,
-      long delayedSenderDroppedCount,
       long receivedCount,
       long passedProbeCount) {}
 
@@ -69,14 +67,8 @@ final class SlownessCheck {
             context.committer.wasLastCommitSlow(),
             lagNanos,
             context.statistics.missedCopyCount,
-            canProbe() ? 0 : context.statistics.missedCopyCountOfDelayedSenders,
             context.statistics.replicaWriteCount,
             probe.getPassedCount());
-  }
-
-  /** Release 0.3.0 sends no padding. Beside it, only the senders' own reports excuse this link. */
-  private boolean canProbe() {
-    return context.currentRing.getFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
   /** Called on the heartbeat thread. */
@@ -106,19 +98,12 @@ final class SlownessCheck {
       }
     } else if (!isBlocked && !wasBlocked) {
       detector.setCanReceiveReports(canReceiveReports(tick));
-      detector.recordDrops(
-          tick.droppedCount() - windowStartTick.droppedCount(),
-          tick.delayedSenderDroppedCount() - windowStartTick.delayedSenderDroppedCount());
+
       detector.recordPassedProbes(tick.passedProbeCount() - windowStartTick.passedProbeCount());
       detector.recordWindow(window, hasReportedDrops(windowStartTick, tick), nowNanos);
       double copiesPerNano = detector.getRateToProbe();
       if (copiesPerNano > 0) {
-        context.scheduler.execute(
-            () -> {
-              if (canProbe()) {
-                probe.startTest(copiesPerNano);
-              }
-            });
+        context.scheduler.execute(() -> probe.startTest(copiesPerNano));
       }
     }
     windowStartTick = tick;

@@ -15,8 +15,7 @@ import io.lumen.membership.Problem;
  *
  * <p>A connected sender reports the copies that it drops. A deficit without such reports comes from
  * a sender's broken link, which is no evidence against this home. Nor is this home's network the
- * cause if it passes an {@link InboundProbe}, or, below feature level 4, if most drops are those of
- * senders whose paths to all their peers are delayed.
+ * cause if it passes an {@link InboundProbe}.
  */
 final class SlownessDetector {
   static final long WINDOW_NANOS = SECONDS.toNanos(3);
@@ -72,8 +71,7 @@ final class SlownessDetector {
     long sampleCount;
     long lagSumNanos;
     long commitAgeSumNanos;
-    long droppedCount;
-    long delayedSenderDroppedCount;
+
     long passedProbeCount;
     int behindWindowCount;
     int confirmationWeight;
@@ -104,12 +102,6 @@ final class SlownessDetector {
     evidence.sampleCount++;
     evidence.lagSumNanos += eventLoopLagNanos;
     evidence.commitAgeSumNanos += pendingCommitAgeNanos;
-  }
-
-  /** {@code delayedSenderDroppedCount} is a part of {@code droppedCount}. */
-  void recordDrops(long droppedCount, long delayedSenderDroppedCount) {
-    evidence.droppedCount += droppedCount;
-    evidence.delayedSenderDroppedCount += delayedSenderDroppedCount;
   }
 
   boolean isSlow() {
@@ -194,8 +186,7 @@ final class SlownessDetector {
     long commitAgeNanos = evidence.commitAgeSumNanos / evidence.sampleCount;
     Problem cause;
     if (evidence.pointsToNetwork()) {
-      if (evidence.passedProbeCount >= MIN_PASSED_PROBE_COUNT
-          || 2 * evidence.delayedSenderDroppedCount > evidence.droppedCount) {
+      if (evidence.passedProbeCount >= MIN_PASSED_PROBE_COUNT) {
         return;
       }
       cause = Problem.SLOW_NETWORK;

@@ -52,7 +52,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static final int LEASE_REQUEST = 12;
   private static final int LEASE_GRANT = 13;
 
-  /** Decodes the header. It has no ring level, so only the handshake restricts the protocols. */
+  /** Decodes the header. It has no feature levels, so only the handshake compares them. */
   static Versions decodeVersions(ByteSource source) {
     int highest = source.getUnsignedByte();
     if (highest == Versions.PROTOCOL_1.highestProtocol()) {
@@ -63,22 +63,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
     if (magic != MAGIC) {
       throw new ProtocolException("Not a gossip datagram: magic=%04x".formatted(magic));
     }
-    return new Versions(
-        lowest, highest, Versions.CURRENT.supportedFeatureLevel(), Versions.PREVIOUS_RELEASE_LEVEL);
-  }
-
-  /**
-   * Like {@link #decodeVersions}, but distinguishes release 0.2.0, which has the header of 0.3.0.
-   */
-  static Versions decodeSenderVersions(ByteBuffer buffer) {
-    Versions versions = decodeVersions(new ByteSource(buffer));
-    if (versions.highestProtocol() == Versions.CURRENT.lowestProtocol()) {
-      int level = decode(buffer).sender().report().supportedFeatureLevel();
-      if (level < Versions.PREVIOUS_RELEASE_LEVEL) {
-        return versions.withFeatureLevels(level, 0);
-      }
-    }
-    return versions;
+    return Versions.CURRENT.withProtocols(lowest, highest);
   }
 
   static ByteSink encodeVersions(ByteSink sink, Versions versions) {

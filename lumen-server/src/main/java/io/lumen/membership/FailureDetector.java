@@ -7,7 +7,6 @@ import io.lumen.membership.Message.ProbeReport;
 import io.lumen.membership.Message.ProbeRequest;
 import io.lumen.membership.NodeRecord.Status;
 import io.lumen.network.Address;
-import io.lumen.protocol.Versions;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -290,7 +289,7 @@ final class FailureDetector {
             surveyor.getLatestTotals(),
             table.getViewDigest(),
             localNode.readVoteCount(),
-            localNode.hasFeatureLevel(Versions.GENERATION_LEVEL) ? localNode.getDeleteEpoch() : 0));
+            localNode.getDeleteEpoch()));
   }
 
   private static List<Address> getAddresses(Collection<Peer> peers) {

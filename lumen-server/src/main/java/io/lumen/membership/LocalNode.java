@@ -94,11 +94,6 @@ final class LocalNode {
         health.getEventLoopLagNanos(), health.getPendingCommitAgeNanos(), health.getQueuedBytes());
   }
 
-  boolean hasFeatureLevel(int level) {
-    Ring ring = state.ring();
-    return ring != null && ring.getFeatureLevel() >= level;
-  }
-
   OptionalLong readVoteCount() {
     return OptionalLong.of(health.getVoteCount());
   }

@@ -16,6 +16,7 @@ import io.lumen.membership.Message.WrongCluster;
 import io.lumen.membership.NodeRecord.Status;
 import io.lumen.network.Address;
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
@@ -345,14 +346,14 @@ public final class Membership {
   }
 
   private boolean admitVersions(Address source, ByteBuffer buffer) {
-    Versions versions = Datagram.decodeSenderVersions(buffer);
+    Versions versions = Datagram.decodeVersions(new ByteSource(buffer));
     if (Versions.CURRENT.isCompatibleWith(versions)) {
       return true;
     }
     // The reply lets the sender log the mismatch too, and is itself never answered.
     // A datagram of protocol 1 has no magic number, so its sender may not be a node at all.
     if (!versions.equals(Versions.PROTOCOL_1) && buffer.remaining() > Datagram.VERSION_BYTES) {
-      outbox.sendVersions(source, Versions.CURRENT.restrictFor(versions));
+      outbox.sendVersions(source, Versions.CURRENT);
     }
     if (versionLogLimiter.tryAcquire()) {
       LOG.warn(

@@ -12,7 +12,7 @@ sealed interface Message {
    * @param isSubscribing the sender observes the receiver, and asks for its heartbeats
    * @param viewDigest differs between two nodes if one knows something that the other does not
    * @param voteCount see {@link VoteReport.Count}; empty below feature level 3
-   * @param deleteEpoch see {@link Membership#getDeleteEpoch}; 0 below feature level 4
+   * @param deleteEpoch see {@link Membership#getDeleteEpoch}
    */
   record Heartbeat(
       boolean isPeriodic,

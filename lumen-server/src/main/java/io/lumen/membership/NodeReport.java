@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasStarted whether it votes, and has kept up with its co-replicas since it began to
  * @param pausedDiskIds the nodes that it observes, whose kernel answers while they are silent
- * @param timing null below feature level 4
+ * @param timing null if the answer has none
  */
 public record NodeReport(
     boolean hasStarted,
@@ -42,11 +42,6 @@ public record NodeReport(
       activity = activity.substring(0, activity.length() - 1);
     }
     pausedDiskIds = pausedDiskIds.stream().limit(MAX_PAUSED_COUNT).toList();
-  }
-
-  NodeReport withoutTiming() {
-    return new NodeReport(
-        hasStarted, activity, pendingPartitionCount, usage, share, pausedDiskIds, dataPath, null);
   }
 
   static NodeReport decode(ByteSource source, boolean hasTiming) {

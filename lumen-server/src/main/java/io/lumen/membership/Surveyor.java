@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.membership.Message.ReportAnswer;
 import io.lumen.membership.Message.ReportRequest;
 import io.lumen.network.Scheduler;
-import io.lumen.protocol.Versions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +27,8 @@ final class Surveyor {
 
   private static final long BURST_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
-  /** Without this bit of a survey ID, release 0.3.0 answers in the format of 0.2.0. */
-  private static final long DATA_PATH_FLAG = 1L << 62;
-
-  /** The bit that requests a {@link TimingReport}. It is set from feature level 4. */
-  private static final long TIMING_FLAG = 1L << 61;
+  /** Without these bits of a survey ID, release 0.4.0 omits its {@link TimingReport}. */
+  private static final long SURVEY_FLAGS = 3L << 61;
 
   private final Scheduler scheduler;
   private final NodeTable table;
@@ -98,8 +94,7 @@ final class Surveyor {
     if (run != null) {
       throw new IllegalStateException("A survey is in progress: surveyId=" + run.id);
     }
-    long timingFlag = localNode.hasFeatureLevel(Versions.GENERATION_LEVEL) ? TIMING_FLAG : 0;
-    var started = new Run(++lastSurveyId | DATA_PATH_FLAG | timingFlag, callback);
+    var started = new Run(++lastSurveyId | SURVEY_FLAGS, callback);
     run = started;
     table.getLivePeers().forEach(peer -> started.unansweredPeers.put(peer.record.diskId(), peer));
     startAttempt(started, ATTEMPT_COUNT);
@@ -173,8 +168,7 @@ final class Surveyor {
           if (isLocal(requester)) {
             onAnswer(requester, new ReportAnswer(surveyId, report));
           } else {
-            NodeReport requested = (surveyId & TIMING_FLAG) != 0 ? report : report.withoutTiming();
-            outbox.send(requester.record.address(), new ReportAnswer(surveyId, requested));
+            outbox.send(requester.record.address(), new ReportAnswer(surveyId, report));
           }
         });
     pendingRequests.clear();

@@ -4,7 +4,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 
 /**
- * The part of a {@link NodeReport} that is sent from feature level 4.
+ * The part of a {@link NodeReport} that describes the timing of its node.
  *
  * @param plannedPartitionCount the partitions of the node's latest catch-up or copy
  * @param remainingSeconds an estimate for that work, or {@link #UNKNOWN_SECONDS}

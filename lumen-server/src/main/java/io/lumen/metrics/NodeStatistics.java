@@ -38,9 +38,6 @@ public final class NodeStatistics implements RequestMetrics {
   /** Records that coordinators have reported as not sent to this home, or not stored by it. */
   public long missedCopyCount;
 
-  /** The part of {@link #missedCopyCount} whose coordinators had a delayed path to every peer. */
-  public long missedCopyCountOfDelayedSenders;
-
   /** Copies that this coordinator could not send to a home, or that the home did not store. */
   public long droppedReplicaWriteCount;
 

@@ -42,7 +42,7 @@ final class VersionFence {
       // Protocol 1 does not read the versions in a reply, but shows the text of a refusal.
       call.refuse(mismatch);
     } else {
-      call.reply(own.withVersions(own.versions().restrictFor(remote.versions())).encode());
+      call.reply(own.encode());
     }
   }
 }

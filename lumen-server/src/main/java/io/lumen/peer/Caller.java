@@ -66,15 +66,6 @@ public final class Caller {
     this.audit = audit;
   }
 
-  /**
-   * Returns the senders that forward writes to this node or relay them through it, with this one.
-   */
-  public int countSenders() {
-    return creditAccounts.countSenders(TrafficClass.FORWARDED_WRITE)
-        + creditAccounts.countSenders(TrafficClass.RELAYED_WRITE)
-        - 1;
-  }
-
   /** Returns the allowance of a reply that has served {@code byteCount}. */
   int grantCredit(TrafficClass trafficClass, int byteCount) {
     return trafficClass == TrafficClass.CONTROL

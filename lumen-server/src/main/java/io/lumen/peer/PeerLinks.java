@@ -36,7 +36,6 @@ public final class PeerLinks implements LinkOwner {
   private int highestReplyEpoch;
   private Map<Long, Long> admittedRunIds = Map.of();
   private int admissionCount;
-  private boolean areAllPathsDelayed;
 
   public PeerLinks(
       NodeContext context,
@@ -119,15 +118,6 @@ public final class PeerLinks implements LinkOwner {
 
   public void closeAll(String reason) {
     pool.closeAll(reason);
-  }
-
-  @Override
-  public boolean areAllPathsDelayed() {
-    return areAllPathsDelayed;
-  }
-
-  public void setAllPathsDelayed(boolean areAllPathsDelayed) {
-    this.areAllPathsDelayed = areAllPathsDelayed;
   }
 
   @Override

@@ -56,11 +56,10 @@ final class RecordReceiver {
     this.replicaSet = replicaSet;
     this.sourceDiskId = sourceDiskId;
     this.owner = owner;
-    int featureLevel = context.currentRing.getFeatureLevel();
     conflictRule =
         Objects.requireNonNullElse(
-            owner.findConflictRule(sourceDiskId), ConflictRule.selectForPeerCopy(featureLevel));
-    resolverLinks = ConflictRule.requiresMajority(featureLevel) ? owner.findResolverLinks() : null;
+            owner.findConflictRule(sourceDiskId), ConflictRule.PREFER_STORED);
+    resolverLinks = owner.findResolverLinks();
   }
 
   Purpose getPurpose() {

@@ -132,9 +132,7 @@ public final class ReplicaReader {
     long missedCopyCount = source.getLong();
     if (missedCopyCount > 0) {
       context.statistics.missedCopyCount += missedCopyCount;
-      if (source.hasRemaining() && source.getBoolean()) {
-        context.statistics.missedCopyCountOfDelayedSenders += missedCopyCount;
-      }
+
       call.caller().getCreditAccounts().recordMissedCopies();
       gapListener.run();
     }
@@ -143,7 +141,6 @@ public final class ReplicaReader {
         new ProbeReply(
             context.store.refusesNewKeys(),
             call.connection().hasInputBacklog(),
-            call.caller().countSenders(),
             context.store.mayRefuseLargerValues());
     call.replyPaced(checkVoting(fenceStatus, partition), reply.encode());
   }

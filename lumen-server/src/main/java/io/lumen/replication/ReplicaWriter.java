@@ -15,7 +15,6 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Status;
-import io.lumen.protocol.Versions;
 import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -268,23 +267,17 @@ public final class ReplicaWriter {
   }
 
   private void updateGenerationLimit() {
-    context.store.setGenerationLimit(
-        hasGenerationLevel() ? Generations.computeLimit(context.clocks.getUnixMillis()) : 0);
+    context.store.setGenerationLimit(Generations.computeLimit(context.clocks.getUnixMillis()));
   }
 
   private static boolean isClientWrite(FrameType type) {
     return getPurpose(type) != Admission.Purpose.RECOVERY;
   }
 
-  /** Below this level, coordinators of release 0.3.0 guess a key's generation, starting at 0. */
-  private boolean hasGenerationLevel() {
-    return context.currentRing.getFeatureLevel() >= Versions.GENERATION_LEVEL;
-  }
-
-  private ConflictRule getConflictRule(FrameType type) {
+  private static ConflictRule getConflictRule(FrameType type) {
     return type == FrameType.REPLACE_VALUES
         ? ConflictRule.PREFER_INCOMING
-        : ConflictRule.selectForPeerCopy(context.currentRing.getFeatureLevel());
+        : ConflictRule.PREFER_STORED;
   }
 
   private static Admission.Purpose getPurpose(FrameType type) {
@@ -304,16 +297,10 @@ public final class ReplicaWriter {
       if (result == WriteResult.APPLIED) {
         continue;
       }
-      boolean isUndecided =
-          (!hasGenerationLevel()
-              && (result == WriteResult.STALE_GENERATION
-                  || result == WriteResult.GENERATION_ABOVE_LIMIT));
-      if (isUndecided) {
-        sink.putShort(index).putByte(OutcomeCodes.UNDECIDED);
-      } else if (getOutcome(result) != Outcome.SAVED) {
+      if (getOutcome(result) != Outcome.SAVED) {
         sink.putShort(index).putByte(OutcomeCodes.encodeOutcome(getOutcome(result)));
       }
-      if (!isUndecided && result == WriteResult.GENERATION_ABOVE_LIMIT) {
+      if (result == WriteResult.GENERATION_ABOVE_LIMIT) {
         generationLog.logRefusedGeneration(
             records.getBuffer(), records.getOffset(index), context.scheduler.getUnixMillis());
       }

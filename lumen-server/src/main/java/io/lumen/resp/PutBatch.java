@@ -8,7 +8,6 @@ import io.lumen.protocol.Limits;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.WriterTimes;
-import io.lumen.routing.LifeCycleException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -91,7 +90,7 @@ final class PutBatch {
     try {
       backend.checkWritable(generation, writerTime);
       return true;
-    } catch (IllegalArgumentException | LifeCycleException e) {
+    } catch (IllegalArgumentException e) {
       return false;
     }
   }

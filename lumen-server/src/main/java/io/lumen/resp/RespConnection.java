@@ -289,7 +289,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         try {
           CutoffCommands.checkNoOption(parser.getCommand(), parser.getArguments());
           pipeline.parseVersions(parser.getCommand(), parser.getArguments());
-        } catch (IllegalArgumentException | LifeCycleException e) {
+        } catch (IllegalArgumentException e) {
           parser.reject("ERR " + e.getMessage());
           continue;
         }

@@ -8,7 +8,6 @@ import io.lumen.network.Scheduler;
 import io.lumen.protocol.StopPreparation;
 import io.lumen.protocol.StopPreparation.Reply;
 import io.lumen.protocol.StopPreparation.State;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.ReplicaSet;
 import java.util.HashMap;
 import java.util.List;
@@ -54,9 +53,7 @@ final class FullHomeCheck {
 
   private void pollHomes(int remainingCount, Runnable completion) {
     List<NodeInfo> unfinishedHomes =
-        homes.stream()
-            .filter(home -> isSupported(home) && (findReply(home) == null || isRunning(home)))
-            .toList();
+        homes.stream().filter(home -> findReply(home) == null || isRunning(home)).toList();
     if (unfinishedHomes.isEmpty() || remainingCount == 0) {
       completion.run();
       return;
@@ -73,10 +70,6 @@ final class FullHomeCheck {
         home.diskId(),
         mustPull ? request : new StopPreparation(request.checkId(), request.partition(), List.of()),
         reply -> repliesByDiskId.put(home.diskId(), reply));
-  }
-
-  private static boolean isSupported(NodeInfo home) {
-    return home.report().supportedFeatureLevel() >= Versions.GENERATION_LEVEL;
   }
 
   /** Returns whether a repetition of the check may find a pull complete. */
@@ -97,10 +90,7 @@ final class FullHomeCheck {
   @Nullable String findBlockingReason(NodeInfo fullHome) {
     Reply reply = findReply(fullHome);
     if (reply == null) {
-      return "it is full, and whether it lacks keys is unknown: "
-          + (isSupported(fullHome)
-              ? "it did not answer"
-              : "it runs release 0.3.0; upgrade it first, with a higher --memory-limit");
+      return "it is full, and whether it lacks keys is unknown: it did not answer";
     }
     return switch (reply.state()) {
       case RUNNING -> "it is full, and still fetching the records that it lacks";

@@ -47,12 +47,11 @@ public final class FeatureSupport {
     return durableLevel;
   }
 
-  /** This release writes what release 0.2.0 misreads, so it allows no rollback below level 3. */
+  /** This release writes the formats of level 4 in any ring, so it allows no rollback below it. */
   public void onRingChanged(Ring ring) {
-    boolean allowsRollback =
-        Math.max(writtenLevel, ring.getFeatureLevel()) >= Versions.PREVIOUS_RELEASE_LEVEL;
-    recordLevel(
-        allowsRollback ? ring.getFeatureLevel() : context.getVersions().supportedFeatureLevel());
+    int usedLevel =
+        Math.min(Versions.GENERATION_LEVEL, context.getVersions().supportedFeatureLevel());
+    recordLevel(Math.max(usedLevel, ring.getFeatureLevel()));
   }
 
   /** Records the highest level that all members support, unless one of them is down. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.protocol.Outcome;
-import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.RecordLifeCycle;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -16,7 +15,7 @@ class BackendTest {
     for (Throwable refusal :
         List.of(
             new IllegalArgumentException("clock"),
-            new CompletionException(new LifeCycleException("feature level")))) {
+            new CompletionException(new IllegalArgumentException("generation")))) {
       assertThat(RecordLifeCycle.refuseWrites(refusal, new Outcome[2]))
           .containsExactly(Outcome.UNAVAILABLE, Outcome.UNAVAILABLE);
     }

@@ -17,12 +17,10 @@ import io.lumen.outage.SharedWatches;
 import io.lumen.outage.SilentQuery;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.ValueLimits;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
-import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.RecordLifeCycle;
 import java.util.ArrayList;
@@ -54,8 +52,6 @@ public final class FakeBackend implements Backend {
 
   /** The clock of {@link #checkWritable}. */
   private static final long UNIX_MILLIS = 1_800_000_000_000L;
-
-  public boolean hasGenerationLevel = true;
 
   /** For tests that reorder writes: the router reports an overtaken write as SAVED. */
   public boolean isOvertakenSaved;
@@ -94,9 +90,6 @@ public final class FakeBackend implements Backend {
   @Override
   public void checkWritable(long generation, long writerTime) {
     RecordLifeCycle.checkClock(generation, writerTime, UNIX_MILLIS);
-    if (Records.needsTrailer(generation, writerTime) && !hasGenerationLevel) {
-      throw new LifeCycleException("generation needs feature level 4");
-    }
   }
 
   @Override

@@ -124,16 +124,6 @@ class VersionRequestsTest {
     assertThat(fixture.backend.versionsByKey).isEmpty();
   }
 
-  @Test
-  void refusesAGenerationBelowItsFeatureLevel() {
-    fixture.backend.hasGenerationLevel = false;
-
-    assertThat(sendRequest("PUT", "/k", "Lumen-Sequence: 40:1"))
-        .startsWith("HTTP/1.1 409")
-        .contains("feature level")
-        .doesNotContain("outcome");
-  }
-
   @ParameterizedTest
   @CsvSource({
     "'', Lumen-Generation: 1700000000000, the field generation",

@@ -114,10 +114,10 @@ class VersionCommandsTest {
     assertThat(client.receiveAll()).isEqualTo(STALE_ERROR + "\r\n");
   }
 
-  @ParameterizedTest
-  @CsvSource({"1900000000000, true, one day ahead", "1700000000000, false, feature level"})
-  void aRefusedGenerationFailsOnlyItsCommand(String generation, boolean hasLevel, String cause) {
-    backend.hasGenerationLevel = hasLevel;
+  @Test
+  void aRefusedGenerationFailsOnlyItsCommand() {
+    String generation = "1900000000000";
+    String cause = "one day ahead";
     String version = generation + ":1";
     String validPut = encode("METER.PUT", "valid", "31:1", "v");
 

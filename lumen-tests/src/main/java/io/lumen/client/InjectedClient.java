@@ -4,9 +4,7 @@ import io.lumen.network.Address;
 import io.lumen.network.Network;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Versions;
 import io.lumen.routing.ReadResult;
-import io.lumen.routing.RecordLifeCycle;
 import io.lumen.routing.RemoteDirectory;
 import io.lumen.routing.Router;
 import java.time.Duration;
@@ -107,10 +105,7 @@ public final class InjectedClient {
 
   /** As {@link LifeCycleCalls#writeRecords}, without its check against the real clock. */
   public CompletableFuture<Outcome[]> writeRecords(RecordList records) {
-    int featureLevel = submitter.getFeatureLevel();
-    if (RecordLifeCycle.needsGenerationLevel(records) && featureLevel < Versions.GENERATION_LEVEL) {
-      return CompletableFuture.failedFuture(RecordLifeCycle.createLevelFailure(featureLevel));
-    }
+
     return submitter.submitWrite(records).thenApply(it -> it.toArray(Outcome[]::new));
   }
 

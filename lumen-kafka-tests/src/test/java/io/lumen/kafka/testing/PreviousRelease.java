@@ -13,10 +13,10 @@ import java.util.stream.Stream;
 
 /** The unpacked tarball of the previous release, built from the repository's history. */
 record PreviousRelease(Path homeDirectory) {
-  static final int FEATURE_LEVEL = 3;
+  static final int FEATURE_LEVEL = 4;
 
-  private static final String VERSION = "0.3.0";
-  private static final String COMMIT = "358eb0c1e19f9df8348f16448f6a67978a80db10";
+  private static final String VERSION = "0.4.0";
+  private static final String COMMIT = "4fc445050a882423a902bc25ade258f008c080a3";
 
   /** Builds the release unless an earlier run has. Skips the test if the commit is missing. */
   static PreviousRelease buildRelease() throws Exception {
@@ -58,6 +58,7 @@ record PreviousRelease(Path homeDirectory) {
             "-Dmaven.repo.local=" + System.getProperty("maven.local.repository"),
             "-Dmaven.test.skip",
             "-Dlint.skip",
+            "-Daot.skip",
             "--projects=lumen-cli",
             "--also-make",
             "package");

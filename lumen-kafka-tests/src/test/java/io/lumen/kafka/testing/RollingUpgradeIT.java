@@ -39,17 +39,11 @@ class RollingUpgradeIT extends KafkaTestBase {
   private static final String REWRITTEN_KEY = "reset-and-rewritten";
   private static final long OLD_SEQUENCE = 9000;
 
-  /** Has a record that waits for the new feature level, so its offset is committed only then. */
-  private static final String SWAP_TOPIC = "swaps";
-
   private static final String SWAPPED_KEY = "swapped";
 
   private PreviousRelease previousRelease;
 
-  /**
-   * The previous release counts resets. The writers name that count until the upgrade is complete.
-   */
-  private long rewrittenGeneration = 1;
+  private long rewrittenGeneration = SWAP_GENERATION;
 
   private long rewrittenSequence;
   private int meterCount;
@@ -73,20 +67,22 @@ class RollingUpgradeIT extends KafkaTestBase {
         List<Long> diskIds = waitForDiskIds(UPGRADED_NODES.size());
         runPreviousCommand("export", export).assertSuccess();
         upgradeSink();
-        swapMeterEarly(client);
+        sendRecords(
+            List.of(createRecord(SWAPPED_KEY, SWAP_GENERATION, 1, formatValue(SWAPPED_KEY, 1))));
+        waitUntilCaughtUp();
         for (String name : UPGRADED_NODES) {
           assertThat(fetchRing().getFeatureLevel()).isEqualTo(PreviousRelease.FEATURE_LEVEL);
           assertClusterServes(client, javaLoad);
-          assertThat(client.get(SWAPPED_KEY)).contains(createReading(SWAPPED_KEY, OLD_SEQUENCE));
+          assertThat(client.get(SWAPPED_KEY)).contains(createReading(SWAPPED_KEY, 1));
           waitUntilAsserted(() -> runCommand("check-stop", name).assertSuccess());
           cluster.restartNode(name);
         }
         waitUntilAsserted(
             () -> assertThat(fetchRing().getFeatureLevel()).isEqualTo(NEW_FEATURE_LEVEL));
         assertClusterServes(client, javaLoad);
-        broker.waitUntilCommitted(CONNECTOR, broker.fetchEndOffsets(SWAP_TOPIC));
+
         assertThat(client.get(SWAPPED_KEY)).contains(createReading(SWAPPED_KEY, 1));
-        rewrittenGeneration = SWAP_GENERATION;
+        rewrittenGeneration++;
         writeRewrittenKey();
 
         cluster.waitUntilVoting(cluster.addNode().name());
@@ -124,10 +120,7 @@ class RollingUpgradeIT extends KafkaTestBase {
         .runLumen("cluster", "start", "--directory", cluster.getDirectory())
         .assertSuccess();
     broker.createTopic(TOPIC, 2);
-    broker.createTopic(SWAP_TOPIC, 1);
-    Map<String, String> settings = readManualSettings("write.token");
-    settings.put("topics", TOPIC + "," + SWAP_TOPIC);
-    worker.putConnector(CONNECTOR, settings);
+    worker.putConnector(CONNECTOR, readManualSettings("write.token"));
   }
 
   private void deleteAndResetKeys() throws Exception {
@@ -137,8 +130,8 @@ class RollingUpgradeIT extends KafkaTestBase {
             .toList());
     waitUntilCaughtUp();
     runPreviousCommand("delete", DELETED_KEY).assertSuccess();
-    runPreviousCommand("reset", RESET_KEY).assertSuccess();
-    runPreviousCommand("reset", REWRITTEN_KEY).assertSuccess();
+    runPreviousCommand("reset", RESET_KEY, SWAP_GENERATION).assertSuccess();
+    runPreviousCommand("reset", REWRITTEN_KEY, rewrittenGeneration).assertSuccess();
     writeRewrittenKey();
   }
 
@@ -163,17 +156,6 @@ class RollingUpgradeIT extends KafkaTestBase {
     sendRecords(
         List.of(createRecord(REWRITTEN_KEY, rewrittenGeneration, rewrittenSequence, value)));
     waitUntilCaughtUp();
-  }
-
-  /** Sends a generation that the previous release cannot store, and a record that must pass it. */
-  private void swapMeterEarly(LumenClient client) throws Exception {
-    sendRecords(
-        Stream.of(
-                createRecord(SWAPPED_KEY, SWAP_GENERATION, 1, formatValue(SWAPPED_KEY, 1)),
-                createRecord("after-swap", 0, 1, "value"))
-            .map(record -> copyToTopic(SWAP_TOPIC, record))
-            .toList());
-    waitUntilAsserted(() -> assertThat(client.get("after-swap")).isPresent());
   }
 
   private void assertClusterServes(LumenClient client, BackgroundLoad javaLoad) throws Exception {

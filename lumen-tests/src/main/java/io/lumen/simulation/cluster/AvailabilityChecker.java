@@ -10,12 +10,10 @@ import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
-import io.lumen.routing.RecordLifeCycle;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -165,16 +163,6 @@ public final class AvailabilityChecker implements NodeListener {
           checkFailure(index, outcomes[index]);
         }
       }
-    }
-
-    /** Checks that the gateway may have lacked the feature level of the records. */
-    void checkFeatureLevelRefusal() {
-      Invariant.AVAILABILITY.check(
-          RecordLifeCycle.needsGenerationLevel(records)
-              && cluster.getRings().getRingsFrom(0).stream()
-                  .anyMatch(ring -> ring.getFeatureLevel() < Versions.GENERATION_LEVEL),
-          "%s refuses a write for its feature level",
-          gateway);
     }
 
     public void checkResult(ReadResult result) {

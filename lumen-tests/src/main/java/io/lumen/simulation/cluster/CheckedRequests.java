@@ -8,11 +8,9 @@ import io.lumen.client.ScanPage;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
-import io.lumen.routing.LifeCycleException;
 import io.lumen.routing.RouterConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -67,12 +65,9 @@ public final class CheckedRequests {
     var write = new Write(gateway, gateway.port(), rows);
     await(
         gateway,
-        gateway
-            .port()
-            .writeRecords(write.records)
-            .handle((outcomes, failure) -> toOptional(outcomes, failure, LifeCycleException.class)),
+        gateway.port().writeRecords(write.records),
         answer -> {
-          answer.map(List::of).ifPresentOrElse(write::finish, write::finishWithLevelRefusal);
+          write.finish(List.of(answer));
           result.complete(write.outcomes);
         });
   }
@@ -195,12 +190,6 @@ public final class CheckedRequests {
     void finish(List<Outcome> answer) {
       finishAttempts(answer);
       request.checkOutcomes(answer.toArray(Outcome[]::new));
-    }
-
-    /** The gateway has rejected the request for the feature level, which counts as UNAVAILABLE. */
-    void finishWithLevelRefusal() {
-      finishAttempts(Collections.nCopies(attempts.size(), Outcome.UNAVAILABLE));
-      request.checkFeatureLevelRefusal();
     }
 
     private void finishAttempts(List<Outcome> answer) {

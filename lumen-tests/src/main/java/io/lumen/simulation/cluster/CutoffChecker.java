@@ -4,7 +4,6 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffList;
 import io.lumen.ring.CutoffSchedule;
@@ -283,9 +282,7 @@ final class CutoffChecker implements NodeListener {
     SavedValueChecker.FirstWrite first = cluster.getSavedValues().getFirstWrite(saved);
     List<Long> diskIds = findHomeDiskIds(first.ring().getEpoch(), saved.meter.partition);
     boolean hasTwoHolders = homes.holderDiskIds.size() >= ReplicaSet.QUORUM_SIZE;
-    boolean mayBeReplaced =
-        first.ring().getFeatureLevel() < Versions.GENERATION_LEVEL
-            || diskIds.stream().anyMatch(it -> wasDownOrLost(it, first.nanos()));
+    boolean mayBeReplaced = diskIds.stream().anyMatch(it -> wasDownOrLost(it, first.nanos()));
     if ((hasTwoHolders && homes.wasLate)
         || (mayBeReplaced && (hasTwoHolders || saved.minTime <= time))) {
       return true;

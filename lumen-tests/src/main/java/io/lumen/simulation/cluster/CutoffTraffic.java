@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffRequest.Kind;
@@ -59,14 +58,13 @@ final class CutoffTraffic {
   /** Creates the first cut-offs, whose times fall into the next seconds of the workload. */
   void start() {
     cluster.getListeners().add(checker);
-    if (cluster.getRings().getLatest().getFeatureLevel() >= Versions.GENERATION_LEVEL) {
-      cluster.join(random.nextInt(4) == 0 ? scheduleDailyCutoff() : createCutoff());
-      if (random.nextBoolean()) {
-        cluster.join(createCutoff());
-      }
-      cluster.getSimulation().runFor(SECONDS.toNanos(random.nextInt(8, MIN_LEAD_SECONDS)));
-      workload.addTraffic(MILLISECONDS.toNanos(random.nextInt(50, 400)), this::writeReadings);
+
+    cluster.join(random.nextInt(4) == 0 ? scheduleDailyCutoff() : createCutoff());
+    if (random.nextBoolean()) {
+      cluster.join(createCutoff());
     }
+    cluster.getSimulation().runFor(SECONDS.toNanos(random.nextInt(8, MIN_LEAD_SECONDS)));
+    workload.addTraffic(MILLISECONDS.toNanos(random.nextInt(50, 400)), this::writeReadings);
     workload.addTraffic(MILLISECONDS.toNanos(200), this::sendRequest);
   }
 

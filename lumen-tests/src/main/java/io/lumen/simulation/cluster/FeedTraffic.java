@@ -10,9 +10,7 @@ import io.lumen.client.RecoveredException;
 import io.lumen.feed.ChangeFeed;
 import io.lumen.feed.FeedFilter;
 import io.lumen.protocol.KeyVersion;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.PartitionRange;
-import io.lumen.routing.LifeCycleException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -55,13 +53,8 @@ final class FeedTraffic {
     this.workload = workload;
     this.counters = counters;
     random = cluster.getSimulation().createRandom();
-    // A mirror needs level 4 from its start.
-    boolean hasGenerationLevel =
-        cluster.getRings().getLatest().getFeatureLevel() >= Versions.GENERATION_LEVEL;
-    mirror =
-        hasGenerationLevel && random.nextBoolean()
-            ? Optional.of(new MirrorTarget(cluster))
-            : Optional.empty();
+
+    mirror = random.nextBoolean() ? Optional.of(new MirrorTarget(cluster)) : Optional.empty();
   }
 
   void start() {
@@ -134,7 +127,7 @@ final class FeedTraffic {
             cluster.getRings().getLatest().hasRecoveredSince(0), "RECOVERED without a recovery");
         positions.add(new Position(recovered.getCursor(), null));
       }
-      case LumenException _, LifeCycleException _ -> {}
+      case LumenException _ -> {}
       default -> throw new AssertionError("A page of the feed has failed: " + result);
     }
   }

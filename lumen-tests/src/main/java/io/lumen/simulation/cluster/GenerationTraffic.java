@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lumen.history.MeterSwaps;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.Versions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,9 +41,8 @@ final class GenerationTraffic {
 
   private void sendRequest() {
     List<Meter> meters = workload.chooseLiveMeters();
-    boolean canRaiseGeneration =
-        cluster.getRings().getLatest().getFeatureLevel() >= Versions.GENERATION_LEVEL;
-    int percentile = random.nextInt(canRaiseGeneration ? 100 : 60);
+
+    int percentile = random.nextInt(100);
     if (percentile < 8) {
       raceValues(meters);
     } else if (percentile < 22) {

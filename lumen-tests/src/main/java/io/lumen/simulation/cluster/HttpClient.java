@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
@@ -64,12 +65,7 @@ final class HttpClient implements PortConnection {
         encodeWrite(version),
         response -> {
           cluster.incrementCounter("HTTP writes");
-          Outcome outcome = findOutcome(response);
-          if (outcome == null) {
-            write.finishWithLevelRefusal();
-          } else {
-            write.finish(List.of(outcome));
-          }
+          write.finish(List.of(Objects.requireNonNull(findOutcome(response), "outcome")));
         });
   }
 

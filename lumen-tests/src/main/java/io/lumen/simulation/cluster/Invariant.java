@@ -26,7 +26,7 @@ public enum Invariant {
   C5("every day of a schedule gets its cut-off"),
   SAVED_VALUE("the SAVED value of a version stays while all its homes remain"),
   THIRD_COPY("a healthy home gets every copy without repair"),
-  UPGRADE("a node of feature level 3 receives only the formats of that level"),
+
   OUTCOME("SAVED, SUPERSEDED and CONFLICT mean what the interface says"),
   PORT_READ(
       "RESP and HTTP return what was acknowledged or read before, and no later write of the connection"),

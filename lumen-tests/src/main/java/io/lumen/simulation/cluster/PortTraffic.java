@@ -8,7 +8,6 @@ import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.http.HttpService;
 import io.lumen.node.Node;
-import io.lumen.protocol.Versions;
 import io.lumen.resp.Authenticator;
 import io.lumen.resp.RespService;
 import java.util.ArrayList;
@@ -102,9 +101,8 @@ final class PortTraffic implements NodeListener {
 
   /** The ports cannot restore a receive time, or repeat a reset below generation 32. */
   private Version chooseVersion(Meter meter) {
-    boolean canRaiseGeneration =
-        cluster.getRings().getLatest().getFeatureLevel() >= Versions.GENERATION_LEVEL;
-    int percentile = random.nextInt(canRaiseGeneration ? 100 : 90);
+
+    int percentile = random.nextInt(100);
     if (percentile < 80) {
       Version version = workload.chooseVersion(meter);
       return version.keyVersion.hasReading()

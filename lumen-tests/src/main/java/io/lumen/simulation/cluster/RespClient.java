@@ -61,11 +61,8 @@ final class RespClient implements PortConnection {
         reply -> {
           openWrites.remove(write);
           cluster.incrementCounter("RESP writes");
-          switch (reply.getCode()) {
-            case "ERR" -> write.finishWithLevelRefusal();
-            case "OK" -> write.finish(List.of(Outcome.SAVED));
-            default -> write.finish(List.of(Outcome.valueOf(reply.getCode())));
-          }
+          String code = reply.getCode();
+          write.finish(List.of(code.equals("OK") ? Outcome.SAVED : Outcome.valueOf(code)));
         });
   }
 

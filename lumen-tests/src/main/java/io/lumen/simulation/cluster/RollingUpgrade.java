@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.RecordList;
-import io.lumen.protocol.Frame;
-import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
@@ -24,12 +22,11 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Upgrades a cluster of feature level 3, in which some keys were reset, one node at a time. The old
- * nodes run this release's code, limited to that level.
+ * Upgrades a cluster in which some keys were reset: from feature level 4 one node at a time, and
+ * from level 3 in a full stop. The old nodes run this release's code, limited to their level.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // CheckedRequests checks every answer.
 final class RollingUpgrade implements NodeListener {
-  static final int OLD_FEATURE_LEVEL = Versions.GENERATION_LEVEL - 1;
 
   private static final long IMPORT_INTERVAL_NANOS = SECONDS.toNanos(2);
 
@@ -39,11 +36,13 @@ final class RollingUpgrade implements NodeListener {
   private final List<SimulatedNode> oldNodes;
   private final Set<SimulatedNode> importingNodes = new HashSet<>();
   private final long maxGapNanos;
+  private final int oldFeatureLevel;
 
   /** The cluster must be idle and stable. */
   RollingUpgrade(SimulatedCluster cluster, Workload workload) {
     this.cluster = cluster;
     this.workload = workload;
+    oldFeatureLevel = cluster.getRings().getLatest().getFeatureLevel();
     random = cluster.getSimulation().createRandom();
     oldNodes = new ArrayList<>(cluster.getNodes());
     Collections.shuffle(oldNodes, random);
@@ -90,8 +89,7 @@ final class RollingUpgrade implements NodeListener {
             random.nextLong(maxGapNanos),
             () -> {
               if (!isSuspended.getAsBoolean()) {
-                sendEarlySwap();
-                upgradeNode(oldNodes.removeLast());
+                upgradeNextNodes();
               }
               if (!oldNodes.isEmpty()) {
                 scheduleUpgrades(isSuspended);
@@ -99,22 +97,15 @@ final class RollingUpgrade implements NodeListener {
             });
   }
 
-  private void upgradeNode(SimulatedNode node) {
-    cluster.trace("%s is upgraded", node);
-    node.setSupportedFeatureLevel(Versions.CURRENT.supportedFeatureLevel());
-    if (node.isRunning()) {
-      node.kill();
-      node.start();
-    }
-  }
-
-  /** Sends a generation that needs the new level for a new meter. */
-  private void sendEarlySwap() {
-    Meter meter = cluster.getMeters().add("early-" + oldNodes.size());
-    var version = new KeyVersion(cluster.getSimulation().getUnixMillis(), 0, false);
-    cluster
-        .getRequests()
-        .write(workload.chooseGateway(), List.of(meter.createVersion(version, 16)));
+  private void upgradeNextNodes() {
+    List<SimulatedNode> nodes =
+        oldNodes.subList(0, oldFeatureLevel < Versions.GENERATION_LEVEL ? oldNodes.size() : 1);
+    cluster.trace("%s are upgraded", nodes);
+    nodes.forEach(it -> it.setSupportedFeatureLevel(Versions.CURRENT.supportedFeatureLevel()));
+    List<SimulatedNode> runningNodes = nodes.stream().filter(SimulatedNode::isRunning).toList();
+    runningNodes.forEach(SimulatedNode::kill);
+    runningNodes.forEach(SimulatedNode::start);
+    nodes.clear();
   }
 
   /** Returns once every node is upgraded. */
@@ -126,7 +117,7 @@ final class RollingUpgrade implements NodeListener {
   void waitForFeatureLevel() {
     cluster.waitUntil(
         "the feature level has risen",
-        () -> cluster.getRings().getLatest().getFeatureLevel() > OLD_FEATURE_LEVEL);
+        () -> cluster.getRings().getLatest().getFeatureLevel() > oldFeatureLevel);
     cluster.waitUntilStable();
   }
 
@@ -139,12 +130,9 @@ final class RollingUpgrade implements NodeListener {
     node.cancelRetirement();
     if (importingNodes.add(node)) {
       cluster.incrementCounter("exits with suspect records");
-      // A reset marker needs level 4. Those of level 3 were on every home from the start.
+
       importRows(
-          node,
-          cluster.getDurability().recover(node).listRows(cluster.getMeters().getAll()).stream()
-              .filter(row -> row.version().keyVersion.sequence() != Records.ABSENT)
-              .toList());
+          node, cluster.getDurability().recover(node).listRows(cluster.getMeters().getAll()));
     }
   }
 
@@ -165,19 +153,5 @@ final class RollingUpgrade implements NodeListener {
                 importRows(node, rows);
               }
             });
-  }
-
-  /** A home of release 0.3.0 would close the connection for a record of the new format. */
-  @Override
-  public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
-    if (request.type() == FrameType.REPLICATE && oldNodes.contains(node)) {
-      RecordList records = RecordList.copyOf(new RecordBatch().wrapRecords(request.copy().body()));
-      Invariant.UPGRADE.check(
-          records.findMaxGeneration() <= Generations.MAX_COUNT,
-          "%s supports level %d, but receives generation %d",
-          node,
-          OLD_FEATURE_LEVEL,
-          records.findMaxGeneration());
-    }
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeState;
 import io.lumen.protocol.KeyVersion;
-import io.lumen.protocol.Versions;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -15,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that homes vote SAVED for one value of a version, and that no other value of a meter's
- * last version follows that one. That holds from feature level 4 on, unless the meter's homes
- * change, one has lost its disk, or one was DOWN since the first write of that version.
+ * last version follows that one. That holds unless the meter's homes change, one has lost its disk,
+ * or one was DOWN since the first write of that version.
  */
 final class SavedValueChecker implements NodeListener {
   /** The time and the latest ring at the first attempt to write any value of a version. */
@@ -88,8 +87,7 @@ final class SavedValueChecker implements NodeListener {
   boolean mayBeReplaced(Version saved) {
     FirstWrite first = getFirstWrite(saved);
     ReplicaSet set = cluster.getRings().getLatest().getReplicaSet(saved.meter.partition);
-    return first.ring().getFeatureLevel() < Versions.GENERATION_LEVEL
-        || set.isMoving()
+    return set.isMoving()
         || set.hasChangedSince(first.ring().getEpoch())
         || set.homes().stream()
             .map(Member::diskId)

@@ -46,7 +46,9 @@ public final class SeedRun {
   /** Every seed with remainder 2 also runs a {@link FeedTraffic}. */
   private static final int FEED_SEED_INTERVAL = 3;
 
-  /** Every seed with remainder 2 begins at feature level 3, unless it begins with a recovery. */
+  /**
+   * Every seed with remainder 2 begins at a lower feature level, unless it begins with a recovery.
+   */
   private static final int UPGRADE_SEED_INTERVAL = 4;
 
   /** Every seed with remainder 6 recovers before its upgrade, which leaves suspect records. */
@@ -122,9 +124,7 @@ public final class SeedRun {
             seed % OVERLAPPING_SEED_INTERVAL == 0
                 ? SimulatedCluster.OVERLAPPING_TOKEN_COUNT
                 : TokenAllocator.TOKENS_PER_NODE,
-            isUpgraded
-                ? RollingUpgrade.OLD_FEATURE_LEVEL
-                : Versions.CURRENT.supportedFeatureLevel());
+            isUpgraded ? selectOldFeatureLevel(seed) : Versions.CURRENT.supportedFeatureLevel());
     counters = cluster.getCounters();
     if (seed % LINK_DEFERRAL_SEED_INTERVAL < 3) {
       cluster.setMinDeferralClientCount(1);
@@ -150,6 +150,12 @@ public final class SeedRun {
             0.4);
     workload = new Workload(cluster, shape);
     upgrade = isUpgraded ? Optional.of(new RollingUpgrade(cluster, workload)) : Optional.empty();
+  }
+
+  private static int selectOldFeatureLevel(long seed) {
+    return seed % OLD_RECOVERY_SEED_INTERVAL == 6 || seed % (3 * UPGRADE_SEED_INTERVAL) == 2
+        ? Versions.PREVIOUS_RELEASE_LEVEL
+        : Versions.GENERATION_LEVEL;
   }
 
   private static boolean hasCutoffs(long seed) {

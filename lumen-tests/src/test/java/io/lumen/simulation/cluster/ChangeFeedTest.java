@@ -226,12 +226,4 @@ class ChangeFeedTest extends RecoveryFixture {
     cursor = recovered.getCursor();
     assertThat(readRound()).hasSameSizeAs(KEYS);
   }
-
-  @Test
-  void feedIsRefusedBelowFeatureLevelFour() {
-    startClusterAtLevel(3, 3);
-
-    assertThatThrownBy(this::readRound)
-        .hasMessageContaining("the change feed needs feature level 4");
-  }
 }

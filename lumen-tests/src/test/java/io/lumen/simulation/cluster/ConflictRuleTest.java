@@ -6,13 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
-import io.lumen.protocol.Versions;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of two values of one sequence stays when a node returns, and during an upgrade. */
 class ConflictRuleTest extends RawRecordFixture {
@@ -69,34 +66,6 @@ class ConflictRuleTest extends RawRecordFixture {
     runForSeconds(60);
 
     assertHomesHold(createRecords(keys, SEQUENCE, "saved"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void earlierValueWinsAlsoBeforeTheFeatureLevelRises(boolean isRead) {
-    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, Versions.GENERATION_LEVEL - 1);
-    client = cluster.addClient();
-    RecordList earlier = createRecords(keys, SEQUENCE, "earlier");
-    RecordList later = createRecords(keys, SEQUENCE, "later");
-    cluster
-        .getNetwork()
-        .partition(
-            List.of(getNode(0).getAddress(), getNode(1).getAddress()),
-            List.of(getNode(2).getAddress()));
-    storeRecords(getNode(0), earlier);
-    storeRecords(getNode(1), earlier);
-    runForSeconds(2);
-    storeRecords(getNode(2), later);
-    cluster.getNetwork().heal();
-
-    if (isRead) {
-      getNode(0).kill();
-      assertThat(listValues(readRecords(keys))).isEqualTo(listValues(earlier));
-      getNode(0).start();
-    }
-    runForSeconds(60);
-
-    assertHomesHold(earlier);
   }
 
   private void beginRejoinWithoutCopy() {

@@ -65,15 +65,6 @@ class FullHomeStopCheckTest extends RawRecordFixture {
     assertThat(checkStop(getNode(1))).doesNotContain(SAFE);
   }
 
-  @Test
-  void fullHomeOfAnOlderReleaseDoesNotCount() {
-    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, 3);
-    client = cluster.addClient();
-    fillAndLimitHomes();
-
-    assertThat(checkStop(getNode(1))).contains("runs release 0.3.0").doesNotContain(SAFE);
-  }
-
   /** Each of two full homes lacks keys of another replica set. */
   @Test
   void homesOfTwoReplicaSetsCanStopInTurn() {

@@ -6,13 +6,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The random seeds detect the removal of each rule of generations. */
 class GenerationMutationSeedsTest {
   @ParameterizedTest
-  @EnumSource(
-      names = {
-        "GENERATIONS_ARE_EQUAL",
-        "STALE_IS_SUPERSEDED",
-        "UNDECIDED_IS_A_VOTE",
-        "GENERATIONS_BELOW_FEATURE_LEVEL"
-      })
+  @EnumSource(names = {"GENERATIONS_ARE_EQUAL", "STALE_IS_SUPERSEDED"})
   void randomSeedsDetect(Mutation mutation) {
     MutantSeeds.assertSafetyViolation(mutation);
   }

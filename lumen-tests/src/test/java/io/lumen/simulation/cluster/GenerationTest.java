@@ -18,6 +18,7 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Status;
+import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -184,103 +186,56 @@ class GenerationTest extends RawRecordFixture {
   }
 
   @Test
-  void resetAndLargeGenerationAreRefusedUntilTheFeatureLevelHasRisen() {
-    startClusterAtLevelThree();
-
-    assertThatThrownBy(() -> writeReading(32, 1))
-        .hasMessageContaining("needs feature level 4, but the cluster has level 3");
-    assertThatThrownBy(() -> writeRecords(new RecordList().addTombstone(KEY, 1, Records.ABSENT)))
-        .hasMessageContaining("needs feature level 4");
-    assertThat(readVersion()).isEqualTo(KeyVersion.NEVER_WRITTEN);
-
-    for (SimulatedNode node : cluster.getNodes()) {
-      node.kill();
-      node.setSupportedFeatureLevel(4);
-      node.start();
-    }
-    assertWithinSeconds(60, () -> getRing().getFeatureLevel() == 4);
-    runForSeconds(5);
-    assertThat(writeReading(32, 1)).isEqualTo(SAVED);
-  }
-
-  /** A router of release 0.3.0 sends generation 0 first, and cannot decode the code 7. */
-  @Test
-  void homeReportsAnyOtherGenerationAsUndecidedBelowLevelFour() {
-    startClusterAtLevelThree();
-    sendRecord(FrameType.WRITE_BACK, 2, 5);
-
-    assertThat(sendRecord(FrameType.REPLICATE, 0, 6)).isEqualTo(OutcomeCodes.UNDECIDED);
-    assertThat(sendRecord(FrameType.REPLICATE, 3, 6)).isEqualTo(OutcomeCodes.UNDECIDED);
-    assertThat(sendRecord(FrameType.WRITE_BACK, 1, 6)).isEqualTo(OutcomeCodes.UNDECIDED);
-    assertThat(inspectRecord(getNode(0), KEY).getVersion(0)).hasToString("2:5");
-  }
-
-  /** The third home has missed the reset, and the first is down. */
-  @ParameterizedTest
-  @ValueSource(strings = {"direct", "forwarded", "node"})
-  void readDecidesAWriteOfAResetKeyBelowLevelFour(String path) {
-    startClusterAtLevelThree();
-    selectPath(path);
-    cluster.getNodes().forEach(node -> new FrameHolds(cluster).drop(node, FrameType.GET_DIGESTS));
-    RecordList stored = new RecordList().add(KEY, 2, 5, new byte[60_000]);
-    List.of(getNode(0), getNode(1))
-        .forEach(home -> sendToHome(home, FrameType.WRITE_BACK, encodeBody(stored)));
-    getNode(0).kill();
-
-    assertThat(writeReading(2, 4)).isEqualTo(SUPERSEDED);
-    assertThat(inspectRecord(getNode(2), KEY).getValue(0)).as("written back whole").hasSize(60_000);
-    assertThat(writeReading(2, 5)).isEqualTo(CONFLICT);
-    assertThat(writeReading(0, 9000)).isEqualTo(STALE_GENERATION);
-    assertThat(writeReading(3, 1)).isEqualTo(Outcome.TIMEOUT);
-    assertThat(writeReading(2, 6)).isEqualTo(SAVED);
-    assertThat(readVersion()).hasToString("2:6");
-  }
-
-  /** Only a resend gives the third home its copy, after the read has raised its generation. */
-  @Test
-  void undecidedWriteIsSentAgainUnchanged() {
-    startClusterAtLevelThree();
-    cluster.getNodes().forEach(node -> new FrameHolds(cluster).drop(node, FrameType.GET_DIGESTS));
-    sendRecord(FrameType.WRITE_BACK, 2, 5);
-    new FrameHolds(cluster).drop(getNode(0), FrameType.FETCH_RECORDS);
-    getNode(2).kill();
-
-    assertThat(writeReading(0, 9000)).isEqualTo(STALE_GENERATION);
-    assertThat(writeReading(2, 6)).isEqualTo(SAVED);
-    assertThat(inspectRecord(getNode(1), KEY).getVersion(0)).hasToString("2:6");
-  }
-
-  /** The stored values exceed the limit of a read's result, and another replica set is stalled. */
-  @Test
-  void otherKeysOfABatchFailNoUndecidedWrite() {
-    cluster = SimulatedCluster.startAtFeatureLevel(1, 6, 3);
-    client = cluster.addDirectClient();
-    byte[] stalledKey = findKeyWithOtherHomes(listHomes(KEY));
-    RecordList stored =
-        new RecordList().add(KEY, 1, 5, new byte[60_000]).add(stalledKey, 1, 5, VALUE);
-    for (int index = 0; index < stored.size(); index++) {
-      for (SimulatedNode home : listHomes(stored.getKey(index))) {
-        storeRecords(home, stored.copyRecords(new int[] {index}));
-      }
-    }
-    listHomes(stalledKey)
-        .forEach(
-            home ->
-                holdClientFrames(
-                    home,
-                    frame -> !frame.type().isReplication() && frame.type() != FrameType.HELLO));
-    var records = new RecordList().add(stalledKey, 1, VALUE);
-    IntStream.range(0, 600).forEach(sequence -> records.add(KEY, sequence, VALUE));
-
-    List<Outcome> outcomes = writeRecords(records);
-
-    assertThat(outcomes.subList(1, outcomes.size())).containsOnly(STALE_GENERATION);
-    assertThat(outcomes.getFirst().isAcknowledged()).isFalse();
-  }
-
-  private void startClusterAtLevelThree() {
+  void ringBelowLevelFourStoresResetsAndLargeGenerations() {
     cluster = SimulatedCluster.startAtFeatureLevel(1, 3, 3);
     client = cluster.addDirectClient();
+
+    assertThat(writeRecords(new RecordList().addTombstone(KEY, 1, Records.ABSENT)))
+        .containsExactly(SAVED);
+    assertThat(writeReading(32, 1)).isEqualTo(SAVED);
+    assertThat(writeReading(0, 2)).isEqualTo(STALE_GENERATION);
+  }
+
+  /** The third home is down, and the first one stands for a sealed home of release 0.4.0. */
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "node"})
+  void undecidedCodeIsNoVote(String path) {
+    startCluster(3);
+    selectPath(path);
+    assertThat(writeReading(2, 5)).isEqualTo(SAVED);
+    getNode(2).kill();
+    List<FrameRule> rules = reportUndecided(getNode(0));
+
+    assertThat(writeReading(2, 4)).isEqualTo(Outcome.TIMEOUT);
+
+    rules.forEach(cluster.getNetwork()::removeRule);
+    assertThat(writeReading(2, 4)).isEqualTo(SUPERSEDED);
+  }
+
+  /** Rewrites the outcome of each vote of {@code home} that has one exception. */
+  private List<FrameRule> reportUndecided(SimulatedNode home) {
+    ByteBuffer body = new ByteSink().putShort(0).putByte(OutcomeCodes.UNDECIDED).toBuffer();
+    List<FrameRule> rules =
+        Stream.of(client.getAddress(), getNode(1).getAddress())
+            .map(
+                destination ->
+                    FrameRule.rewriteFrames(
+                        home.getAddress(),
+                        destination,
+                        it -> it.body().remaining() == body.remaining(),
+                        it ->
+                            new Frame(
+                                it.type(),
+                                it.status(),
+                                it.requestId(),
+                                it.epoch(),
+                                it.requiredEpoch(),
+                                it.durableCommit(),
+                                it.allowance(),
+                                body)))
+            .toList();
+    rules.forEach(cluster.getNetwork()::addRule);
+    return rules;
   }
 
   private void selectPath(String path) {

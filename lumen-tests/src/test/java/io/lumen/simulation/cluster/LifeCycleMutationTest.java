@@ -22,13 +22,8 @@ class LifeCycleMutationTest {
             Mutation.NO_GENERATION_LIMIT,
             () -> new GenerationTest().homeRefusesOnlyAClientsRiseAboveItsClock()),
         pairWith(
-            Mutation.GENERATIONS_BELOW_FEATURE_LEVEL,
-            () ->
-                new GenerationTest()
-                    .resetAndLargeGenerationAreRefusedUntilTheFeatureLevelHasRisen()),
-        pairWith(
             Mutation.UNDECIDED_IS_A_VOTE,
-            () -> new GenerationTest().readDecidesAWriteOfAResetKeyBelowLevelFour("direct")),
+            () -> new GenerationTest().undecidedCodeIsNoVote("direct")),
         pairWith(
             Mutation.WRITE_PASSES_OTHER_GENERATION,
             () ->

@@ -56,30 +56,33 @@ class ProtocolVersionTest extends RingChangeFixture {
   @Test
   void laterClientReportsBothRanges() {
     assertThat(findConnectionFailure(Versions.CURRENT.withProtocols(5, 6)))
-        .contains("the node supports versions 3 to 4", "this process supports versions 5 to 6")
+        .contains("the node supports version 4", "this process supports versions 5 to 6")
         .endsWith("upgrade the node");
   }
 
   @ParameterizedTest(name = "ringLevel={0}, peerLevel={1}, peerRingLevel={2}")
   @CsvSource({
-    "2, 2, 0, protocol version mismatch",
     "2, 2, 2, protocol version mismatch",
-    "2, 3, 0, protocol version mismatch",
-    "2, 3, 2, protocol version mismatch",
-    "2, 3, 3,",
-    "3, 2, 2, feature level mismatch",
-    "3, 3, 0,",
-    "4, 3, 3, feature level mismatch"
+    "3, 3, 0, protocol version mismatch",
+    "3, 3, 3, protocol version mismatch",
+    "4, 3, 3, protocol version mismatch",
+    "3, 4, 0, feature level mismatch: a ring below level 4 needs a full stop",
+    "3, 4, 3, feature level mismatch: a ring below level 4 needs a full stop",
+    "4, 4, 3, feature level mismatch: a ring below level 4 needs a full stop",
+    "3, 4, 4,",
+    "4, 4, 0,",
+    "4, 4, 4,"
   })
-  void earlierReleaseConnectsOnlyIfARingHasLevel3(
+  void earlierReleaseConnectsOnlyAtLevel4(
       int ringLevel, int peerLevel, int peerRingLevel, String mismatch) {
     cluster = SimulatedCluster.startAtFeatureLevel(1, 3, ringLevel);
     getNode(0).kill();
-    getNode(0).setSupportedFeatureLevel(Versions.GENERATION_LEVEL);
+    getNode(0).setSupportedFeatureLevel(Versions.LEVEL_5);
     getNode(0).start();
     startPeer();
 
-    String failure = findConnectionFailure(new Versions(3, 3, peerLevel, peerRingLevel));
+    String failure =
+        findConnectionFailure(new Versions(3, Math.max(3, peerLevel), peerLevel, peerRingLevel));
 
     if (mismatch == null) {
       assertThat(failure).isEmpty();
@@ -93,7 +96,7 @@ class ProtocolVersionTest extends RingChangeFixture {
     truncateHandshakes(ownAddress, nodeAddress);
 
     assertThat(findConnectionFailure(Versions.CURRENT))
-        .contains("the client supports version 1", "the node supports versions 3 to 4")
+        .contains("the client supports version 1", "the node supports version 4")
         .endsWith("upgrade the client");
   }
 
@@ -115,7 +118,7 @@ class ProtocolVersionTest extends RingChangeFixture {
     }
     runForSeconds(1);
 
-    assertThat(replies).containsExactly(ByteBuffer.wrap(new byte[] {4, 3, 'L', 'M'}));
+    assertThat(replies).containsExactly(ByteBuffer.wrap(new byte[] {4, 4, 'L', 'M'}));
   }
 
   @Test

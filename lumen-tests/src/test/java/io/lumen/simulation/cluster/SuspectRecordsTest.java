@@ -94,7 +94,7 @@ class SuspectRecordsTest extends RecoveryFixture {
     SimulatedNode node = startClusterAndSave(4, level);
     evictNode(node);
     upgradeRunningNodes();
-    node.setSupportedFeatureLevel(Versions.GENERATION_LEVEL);
+    node.setSupportedFeatureLevel(Versions.LEVEL_5);
 
     node.start();
 
@@ -230,9 +230,9 @@ class SuspectRecordsTest extends RecoveryFixture {
   private void upgradeRunningNodes() {
     List<SimulatedNode> nodes = cluster.getRunningNodes();
     nodes.forEach(SimulatedNode::kill);
-    nodes.forEach(it -> it.setSupportedFeatureLevel(Versions.GENERATION_LEVEL));
+    nodes.forEach(it -> it.setSupportedFeatureLevel(Versions.LEVEL_5));
     nodes.forEach(SimulatedNode::start);
-    assertWithinSeconds(60, () -> getRing().getFeatureLevel() == Versions.GENERATION_LEVEL);
+    assertWithinSeconds(60, () -> getRing().getFeatureLevel() == Versions.LEVEL_5);
     runForSeconds(5);
   }
 
@@ -257,7 +257,7 @@ class SuspectRecordsTest extends RecoveryFixture {
   }
 
   private void assertSuspect(SimulatedNode node) {
-    node.setSupportedFeatureLevel(Versions.GENERATION_LEVEL);
+    node.setSupportedFeatureLevel(Versions.LEVEL_5);
     node.start();
     runForSeconds(40);
 
