@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 
 /**
  * Reads keys for which a pull has met a second value of the stored version. The read asks all
- * homes, and gives them the value that wins. What it cannot decide is left to the next pull.
+ * homes, and gives them the value that wins. What it cannot decide is left to the audit.
  */
 final class ConflictResolver implements ReadRound.RecordListener {
   private final NodeContext context;

@@ -96,7 +96,7 @@ final class RecordReceiver {
     return hasRefusedRepair;
   }
 
-  /** Returns whether any record may be missing: it did not fit, or its conflict is undecided. */
+  /** Returns whether a record has not fit. An undecided key does not count: the audit finds it. */
   boolean hasOmittedRecords() {
     return hasOmittedRecords;
   }
@@ -122,11 +122,9 @@ final class RecordReceiver {
         isStored ->
             resolveConflicts(
                 conflictKeys,
-                isDecided -> {
-                  hasOmittedRecords |= !isDecided;
-                  completion.accept(
-                      isStored && (isDecided || !owner.requiresDecisions(sourceDiskId)));
-                });
+                isDecided ->
+                    completion.accept(
+                        isStored && (isDecided || !owner.requiresDecisions(sourceDiskId))));
     if (isFull && refused != null) {
       refused.confirmVersions(
           isConfirmed -> {
@@ -141,7 +139,6 @@ final class RecordReceiver {
 
   private void resolveConflicts(RecordList keys, Consumer<Boolean> continuation) {
     if (resolverLinks == null || keys.size() == 0) {
-      hasOmittedRecords |= keys.size() > 0;
       continuation.accept(true);
     } else {
       new ConflictResolver(context, resolverLinks, replicaSet, keys, continuation).start();
