@@ -2,9 +2,11 @@ package io.lumen.cli;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lumen.client.ClientOptions;
 import io.lumen.client.LumenClient;
 import io.lumen.client.SilentCount;
 import io.lumen.client.SilentKey;
+import io.lumen.outage.CountRequest;
 import java.io.BufferedWriter;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -64,7 +66,10 @@ final class SilentCommand implements Runnable {
     if (prefixLength != null && !isCountOnly) {
       throw new ParameterException(command.commandLine(), "--prefix-length needs --count");
     }
-    try (LumenClient client = connection.connectClient()) {
+    ClientOptions options = connection.getClientOptions();
+    try (LumenClient client =
+        LumenClient.connect(
+            isCountOnly ? options.withTimeout(CountRequest.LONG_TIMEOUT) : options)) {
       if (isCountOnly) {
         printCounts(client.countSilent(duration, pattern, prefixLength == null ? 0 : prefixLength));
         return;

@@ -8,7 +8,9 @@ import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.RecoveredException;
 import io.lumen.feed.ChangeRequest;
+import io.lumen.network.PageWindow;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.RouterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,7 +35,12 @@ import org.jspecify.annotations.Nullable;
  * has reached the {@link OutputMark} that followed them.
  */
 public final class FeedFollower {
-  private static final int PAGE_COUNT = ChangeRequest.MAX_COUNT;
+  /** Even with the largest values, such pages of all ranges take only 16 MiB. */
+  private static final int MIN_PAGE_RECORDS = 2;
+
+  /** Leaves a page most of its timeout, and allows two round trips of almost 1 s. */
+  private static final long TARGET_PAGE_NANOS = RouterConfig.DEFAULT.timeoutNanos() * 2 / 5;
+
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
@@ -68,6 +75,7 @@ public final class FeedFollower {
   private final FeedProgress.@Nullable Target target;
   private final AtomicReferenceArray<FeedProgress.Part> parts;
   private final Warnings warnings;
+  private final PageWindow window = createWindow();
   private @Nullable FeedProgress savedProgress;
 
   /** The progress that is stored next, once its mark is reached. */
@@ -81,6 +89,11 @@ public final class FeedFollower {
     this.warnings = warnings;
     target = start.target();
     parts = new AtomicReferenceArray<>(start.parts().toArray(FeedProgress.Part[]::new));
+  }
+
+  /** Returns the window of a new follower, in records. */
+  public static PageWindow createWindow() {
+    return new PageWindow(MIN_PAGE_RECORDS * FeedProgress.PART_COUNT, TARGET_PAGE_NANOS);
   }
 
   /** Callable from any thread. */
@@ -175,7 +188,17 @@ public final class FeedFollower {
 
   private CompletableFuture<ChangePage> requestPage(String cursor, PartitionRange partitions) {
     LumenClient source = sources.get(partitions.first() / partitions.getSize() % sources.size());
-    return source.pollChangesAsync(cursor, partitions, settings.pattern(), PAGE_COUNT);
+    int count = window.getPageSize(parts.length(), ChangeRequest.MAX_COUNT);
+    long startNanos = System.nanoTime();
+    return source
+        .pollChangesAsync(cursor, partitions, settings.pattern(), count)
+        .whenComplete(
+            (page, _) ->
+                window.recordPage(
+                    parts.length(),
+                    count,
+                    page != null && !page.isRoundEnded(),
+                    System.nanoTime() - startNanos));
   }
 
   private static ChangePage awaitPage(CompletableFuture<ChangePage> page)

@@ -1,7 +1,6 @@
 package io.lumen.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.ChangePage;
 import io.lumen.client.LumenException;
@@ -9,6 +8,7 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Ring;
+import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import io.lumen.routing.RouterEnvironment;
 import java.util.Objects;
@@ -22,10 +22,10 @@ public final class ChangeFeed {
   /** A page ends with the listing that brings it to this size. */
   private static final int TARGET_PAGE_BYTES = 1 << 20;
 
-  /** A page starts no further listing after this time. */
+  /** A page starts no further listing after this time, or after a tenth of its timeout. */
   private static final long MAX_PAGE_NANOS = MILLISECONDS.toNanos(500);
 
-  private static final long LISTING_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final int TIMEOUT_PER_PAGE_TIME = 10;
 
   private final Router router;
   private final RouterEnvironment environment;
@@ -35,6 +35,7 @@ public final class ChangeFeed {
   private final FeedCursor cursor;
   private final int count;
   private final long startNanos;
+  private final long deadlineNanos;
   private final RecordList page = new RecordList();
 
   private ChangeFeed(Router router, FeedFilter filter, String requestCursor, Ring ring, int count) {
@@ -46,6 +47,7 @@ public final class ChangeFeed {
     cursor = FeedCursor.parse(requestCursor, filter, ring);
     this.count = Math.min(count, Limits.MAX_REQUEST_RECORDS);
     startNanos = environment.scheduler().getNanos();
+    deadlineNanos = startNanos + router.getTimeoutNanos();
   }
 
   /**
@@ -67,7 +69,6 @@ public final class ChangeFeed {
   }
 
   private CompletableFuture<ChangePage> listChanges() {
-    long deadlineNanos = environment.scheduler().getNanos() + LISTING_TIMEOUT_NANOS;
     int maxCount = Math.min(count - page.size(), ChangeRequest.MAX_COUNT);
     return ChangeListing.start(environment, cursor, filter, maxCount, deadlineNanos)
         .thenCompose(this::addListing);
@@ -77,7 +78,8 @@ public final class ChangeFeed {
     var merger = new ChangeMerger(listing);
     RecordList disputedKeys = merger.addAgreedRecords(page);
     return router
-        .read(disputedKeys)
+        .readUntil(disputedKeys, deadlineNanos)
+        .thenApply(ReadResult::getRecordsOrThrow)
         .thenCompose(
             read -> {
               merger.addReadRecords(read, page);
@@ -108,7 +110,8 @@ public final class ChangeFeed {
         isRoundEnded
             || page.size() >= count
             || page.getByteCount() >= TARGET_PAGE_BYTES
-            || environment.scheduler().getNanos() - startNanos >= MAX_PAGE_NANOS;
+            || environment.scheduler().getNanos() - startNanos
+                >= Math.min(MAX_PAGE_NANOS, router.getTimeoutNanos() / TIMEOUT_PER_PAGE_TIME);
     return isComplete
         ? CompletableFuture.completedFuture(new ChangePage(page, cursor.format(), isRoundEnded))
         : listChanges();

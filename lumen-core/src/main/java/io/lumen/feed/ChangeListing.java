@@ -1,7 +1,6 @@
 package io.lumen.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.client.LumenException;
 import io.lumen.network.Link;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,18 +30,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It asks the other homes too, and waits briefly for them. Otherwise their commits in the cursor
  * would age, and the first failure would repeat everything since then.
+ *
+ * <p>Invariant: an attempt can succeed until the deadline. Another one begins only if no reply is
+ * pending on a link that receives data, and once near the deadline, for a home whose disk hangs.
  */
 final class ChangeListing {
-  private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(1);
+  /**
+   * The wait for the last home covers its queue of listings. An omitted home lists the interval
+   * again in the next round, and each of those keys is read.
+   */
+  private static final long MIN_GRACE_NANOS = MILLISECONDS.toNanos(100);
 
   /**
-   * The first attempt waits twice this long for the last home, which covers its queue of listings.
-   * An omitted home lists the interval again in the next round, and each of those keys is read.
+   * The same while its link receives data, behind which the list may be queued. A home that lags by
+   * more is not asked.
    */
-  private static final long MIN_GRACE_NANOS = MILLISECONDS.toNanos(50);
+  private static final long RECEIVING_GRACE_NANOS = MILLISECONDS.toNanos(1500);
 
-  private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(250);
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   /** The lists of a quorum of {@code replicaSet}. The first has the values. */
   record Result(ReplicaSet replicaSet, List<ChangeList> lists) {}
@@ -52,8 +58,17 @@ final class ChangeListing {
   private final FeedFilter filter;
   private final int maxCount;
   private final long deadlineNanos;
+
+  /** Two thirds of the time to the deadline. No grace lasts longer. */
+  private final long hedgeNanos;
+
   private final CompletableFuture<Result> result = new CompletableFuture<>();
+
+  /** An attempt that has a result, or else the latest one. */
+  private @Nullable Attempt attempt;
+
   private int attemptCount;
+  private boolean isEnded;
 
   private ChangeListing(
       RouterEnvironment environment,
@@ -67,6 +82,7 @@ final class ChangeListing {
     this.filter = filter;
     this.maxCount = maxCount;
     this.deadlineNanos = deadlineNanos;
+    hedgeNanos = deadlineNanos - (deadlineNanos - scheduler.getNanos()) / 3;
   }
 
   static CompletableFuture<Result> start(
@@ -76,35 +92,49 @@ final class ChangeListing {
       int maxCount,
       long deadlineNanos) {
     var listing = new ChangeListing(environment, cursor, filter, maxCount, deadlineNanos);
-    listing.startAttempt();
+    listing.checkProgress();
     return listing.result;
+  }
+
+  /** Runs periodically, because a timer for the deadline would retain the lists until then. */
+  private void checkProgress() {
+    long nowNanos = scheduler.getNanos();
+    if (attempt != null && attempt.hasResult()) {
+      attempt.completeIfDue(nowNanos);
+    } else if (nowNanos - deadlineNanos >= 0) {
+      isEnded = true;
+      result.completeExceptionally(new LumenException(Outcome.TIMEOUT));
+    } else if (attempt == null || attempt.isStalled(nowNanos)) {
+      startAttempt();
+    }
+    if (!isEnded) {
+      scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkProgress);
+    }
   }
 
   private void startAttempt() {
     Ring ring = environment.directory().getRing();
-    if (scheduler.getNanos() - deadlineNanos >= 0) {
-      result.completeExceptionally(new LumenException(Outcome.TIMEOUT));
-    } else if (ring == null || ring.getEpoch() < cursor.getEpoch()) {
+    if (ring == null || ring.getEpoch() < cursor.getEpoch()) {
       environment.directory().requestRefresh(null);
-      scheduler.schedule(RETRY_DELAY_NANOS, this::startAttempt);
     } else {
-      new Attempt(ring).sendRequests();
+      attempt = new Attempt(ring);
+      attempt.sendRequests();
     }
   }
 
   private final class Attempt {
-
     private final ReplicaSet set;
+    private final List<Link> links;
     private final long startNanos = scheduler.getNanos();
     private final List<ChangeList> lists = new ArrayList<>();
     private final Map<Integer, RemoteRun> votersByHomeIndex = new HashMap<>();
+    private long resultNanos;
     private int pendingMask;
     private int repliedMask;
-    private boolean isEnded;
 
     Attempt(Ring ring) {
-
       set = ring.getReplicaSet(Positions.getPartition(cursor.getPosition()));
+      links = set.homes().stream().map(it -> environment.links().openLink(it.diskId())).toList();
     }
 
     void sendRequests() {
@@ -116,66 +146,72 @@ final class ChangeListing {
               .orElseThrow()
               .getEndPosition();
       long to = Math.min(rangeEnd, cursor.getIntervalEnd());
-      int responsiveMask = findResponsiveHomes();
-      pendingMask =
-          set.isQuorum(responsiveMask) && attemptCount == 0
-              ? responsiveMask
-              : (1 << set.homes().size()) - 1;
-      int valueHomeIndex =
-          selectValueHome(set.isQuorum(responsiveMask) ? responsiveMask : pendingMask);
-      for (int homeIndex = 0; homeIndex < set.homes().size(); homeIndex++) {
-        long diskId = set.homes().get(homeIndex).diskId();
+      // A link that is still connecting counts, because it may only be new.
+      int responsiveMask = findHomes(it -> it.isReceiving(startNanos) || it.isOpening(startNanos));
+      responsiveMask &= ~findLaggingHomes(responsiveMask, RECEIVING_GRACE_NANOS);
+      pendingMask = set.isQuorum(responsiveMask) ? responsiveMask : (1 << links.size()) - 1;
+      int valueHomeIndex = selectValueHome();
+      for (int homeIndex = 0; homeIndex < links.size(); homeIndex++) {
         if ((pendingMask & 1 << homeIndex) != 0) {
           sendRequest(
               homeIndex,
               new ChangeRequest(
                   cursor.getPosition(),
                   to,
-                  cursor.getCommitsByDisk().getOrDefault(diskId, 0L),
+                  cursor.getCommitsByDisk().getOrDefault(links.get(homeIndex).getDiskId(), 0L),
                   maxCount,
                   homeIndex == valueHomeIndex,
                   filter.pattern()));
         }
       }
       attemptCount++;
-      scheduler.schedule(ATTEMPT_TIMEOUT_NANOS * attemptCount, this::end);
     }
 
-    /** A link that is still connecting counts, because it may only be new. */
-    private int findResponsiveHomes() {
-      int mask = 0;
-      for (int homeIndex = 0; homeIndex < set.homes().size(); homeIndex++) {
-        Link link = environment.links().openLink(set.homes().get(homeIndex).diskId());
-        mask |=
-            (link.isEstablished()
-                    ? link.getSilenceNanos(startNanos) < MAX_SILENCE_NANOS
-                    : link.isOpening(startNanos))
-                ? 1 << homeIndex
-                : 0;
-      }
-      return mask;
+    private int findHomes(Predicate<Link> condition) {
+      return IntStream.range(0, links.size())
+          .map(homeIndex -> condition.test(links.get(homeIndex)) ? 1 << homeIndex : 0)
+          .sum();
     }
 
-    /** Spreads the values over the old homes, and takes another one in each attempt. */
-    private int selectValueHome(int mask) {
+    /**
+     * Spreads the values over the old homes, and takes another one in each attempt. It omits one
+     * whose link lags behind both others, which evens out their queues.
+     */
+    private int selectValueHome() {
+      int mask = pendingMask & ~findLaggingHomes(pendingMask, MIN_GRACE_NANOS);
       int[] homeIndexes =
           IntStream.range(0, Ring.RACK_COUNT).filter(it -> (mask & 1 << it) != 0).toArray();
       return homeIndexes[
           (Positions.getPartition(cursor.getPosition()) + attemptCount) % homeIndexes.length];
     }
 
+    /** Returns the homes that lag by over {@code marginNanos} behind a quorum of {@code mask}. */
+    private int findLaggingHomes(int mask, long marginNanos) {
+      return findHomes(
+          link -> {
+            long maxLagNanos = getLagNanos(link) - marginNanos;
+            return maxLagNanos > 0
+                && set.isQuorum(mask & findHomes(it -> getLagNanos(it) < maxLagNanos));
+          });
+    }
+
+    private long getLagNanos(Link link) {
+      return Math.max(
+          link.getOldestRequestAgeNanos(startNanos), link.getConnectingNanos(startNanos));
+    }
+
     private void sendRequest(int homeIndex, ChangeRequest request) {
-      Link link = environment.links().getLink(set.homes().get(homeIndex).diskId());
+      Link link = links.get(homeIndex);
       Consumer<Boolean> sender =
           isEstablished -> {
-            if (isEstablished) {
+            if (isEstablished && !isEnded) {
               link.send(
                   FrameType.LIST_CHANGES,
                   set.fence(),
                   request.encode(),
-                  (unused, reply) -> handleReply(link, homeIndex, request, reply));
+                  (unused, reply) -> handleReply(homeIndex, request, reply));
             } else {
-              handleReply(link, homeIndex, request, null);
+              handleReply(homeIndex, request, null);
             }
           };
       if (link.isEstablished()) {
@@ -185,40 +221,52 @@ final class ChangeListing {
       }
     }
 
-    private void handleReply(
-        Link link, int homeIndex, ChangeRequest request, @Nullable Frame reply) {
+    private void handleReply(int homeIndex, ChangeRequest request, @Nullable Frame reply) {
       if (isEnded) {
         return;
       }
-      boolean hadQuorum = set.isQuorum(repliedMask);
+      boolean hadResult = hasResult();
       pendingMask &= ~(1 << homeIndex);
       if (reply != null && reply.status() == Status.OK) {
         lists.add(
             request.hasValues() ? 0 : lists.size(),
             ChangeList.decode(homeIndex, request, reply.body()));
         repliedMask |= 1 << homeIndex;
-        votersByHomeIndex.put(homeIndex, link.getRemoteRun());
+        votersByHomeIndex.put(homeIndex, links.get(homeIndex).getRemoteRun());
+        discardListsOfOtherRuns();
       }
-      if (pendingMask == 0) {
-        end();
-      } else if (!hadQuorum && set.isQuorum(repliedMask)) {
-        scheduler.schedule(
-            Math.max(MIN_GRACE_NANOS << attemptCount, scheduler.getNanos() - startNanos),
-            this::end);
+      if (hasResult()) {
+        resultNanos = hadResult ? resultNanos : scheduler.getNanos();
+        attempt = this;
+        completeIfDue(scheduler.getNanos());
       }
     }
 
-    private void end() {
-      if (isEnded) {
-        return;
-      }
-      isEnded = true;
-      discardListsOfOtherRuns();
-      if (!lists.isEmpty() && lists.get(0).hasValues() && isQuorum()) {
+    boolean hasResult() {
+      return !lists.isEmpty() && lists.get(0).hasValues() && isQuorum();
+    }
+
+    void completeIfDue(long nowNanos) {
+      long graceNanos =
+          (pendingMask & findHomes(it -> it.isReceiving(nowNanos))) != 0
+              ? RECEIVING_GRACE_NANOS
+              : MIN_GRACE_NANOS;
+      if (!isEnded
+          && (pendingMask == 0
+              || nowNanos - hedgeNanos >= 0
+              || nowNanos - resultNanos >= Math.max(graceNanos, resultNanos - startNanos))) {
+        isEnded = true;
         scheduler.execute(() -> result.complete(new Result(set, lists)));
-      } else {
-        scheduler.schedule(RETRY_DELAY_NANOS, ChangeListing.this::startAttempt);
       }
+    }
+
+    boolean isStalled(long nowNanos) {
+      int receivingMask = findHomes(it -> it.isReceiving(nowNanos));
+      boolean isHedgeDue = nowNanos - hedgeNanos >= 0 && startNanos - hedgeNanos < 0;
+      return pendingMask == 0
+          || (set.isQuorum(receivingMask)
+              && nowNanos - startNanos >= MIN_GRACE_NANOS
+              && ((pendingMask & receivingMask) == 0 || isHedgeDue));
     }
 
     /** See {@link io.lumen.quorum.Round}: such a home's disk may have been rolled back. */

@@ -257,6 +257,17 @@ public final class Link {
     return isEstablished() && getSilenceNanos(nowNanos) < MAX_SILENCE_NANOS;
   }
 
+  /**
+   * Returns whether it is established, and a pending reply may be in transit: bytes have arrived
+   * recently, or no request is much older than a round trip. To repeat such a request only queues
+   * it behind that reply.
+   */
+  public boolean isReceiving(long nowNanos) {
+    return isEstablished()
+        && Math.min(getSilenceNanos(nowNanos), getConnection().getInputIdleNanos())
+            < MAX_SILENCE_NANOS + getMinRoundTripNanos();
+  }
+
   public String getFailureReason() {
     return backoff.getFailureReason();
   }
@@ -320,9 +331,15 @@ public final class Link {
   private boolean hasPrecedence(LinkSession own, Hello remote) {
     return own.address != null
         && own.getConnection() != null
-        && !isHandshakeLate(scheduler.getNanos())
+        && (isEstablished() || !isHelloLate(own))
         && owner.getHello().diskId() < diskId
         && !isOtherRun(remote);
+  }
+
+  /** The two HELLOs of a simultaneous connect cross within one round trip of the first. */
+  private boolean isHelloLate(LinkSession own) {
+    return scheduler.getNanos() - own.getStepStartNanos()
+        >= LATE_HANDSHAKE_NANOS + own.pending.getMinRoundTripNanos();
   }
 
   private boolean isOtherRun(Hello remote) {

@@ -51,7 +51,7 @@ public final class BatchedCounts {
       ByteBuffer key, SilentQuery query, List<CompletableFuture<PrefixCounts>> viewers) {
     List<CompletableFuture<PrefixCounts>> waiters = new ArrayList<>();
     waitersByQuery.put(key, waiters);
-    CountRequest.countKeys(router, query)
+    CountRequest.countKeys(router, query, CountRequest.LONG_TIMEOUT.toNanos())
         .whenComplete(
             (counts, failure) -> {
               waitersByQuery.remove(key);

@@ -16,7 +16,8 @@ import java.util.Map;
 
 /**
  * Answers COUNT_SILENT on a node, so that all who ask the same thing share one pass. A caller
- * polls, because a pass can outlast a request, and the node keeps no state for it.
+ * polls, because a pass can outlast a request. A result stays until its callers have fetched it, or
+ * it expires. While all entries are taken, a caller gets no ticket, and polls again.
  *
  * <p>Invariant: a caller gets only the result of a pass that began after its first request, or
  * within its query's maximum age. Passes are numbered, and its <em>ticket</em> is the number of the
@@ -30,6 +31,9 @@ public final class SharedCounts {
   static final long START_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
   private static final int MAX_QUERY_COUNT = 8;
+
+  /** Covers a caller's poll interval, and a round trip of 1 s. */
+  private static final long RESULT_EXPIRY_NANOS = CountRequest.MAX_POLL_NANOS + SECONDS.toNanos(1);
 
   /** The first byte of a reply. */
   enum State {
@@ -53,6 +57,11 @@ public final class SharedCounts {
     boolean isRunning;
     long resultPassNumber;
     long resultStartNanos;
+    long resultEndNanos;
+
+    /** The callers who have a ticket, and have not fetched a result. */
+    int waiterCount;
+
     ByteBuffer result = Frame.EMPTY_BODY;
   }
 
@@ -63,24 +72,35 @@ public final class SharedCounts {
   /** Returns the reply to a request with this body. */
   public ByteBuffer pollCount(ByteBuffer body) {
     var source = new ByteSource(body);
+    long sentTicket = source.getLong();
     // A higher ticket is from an earlier run of this node.
-    long ticket = Math.max(0, Math.min(source.getLong(), passCount));
+    long ticket = Math.max(0, Math.min(sentTicket, passCount));
     SilentQuery query = SilentQuery.decode(source);
     ByteBuffer key = query.encode(new ByteSink()).toBuffer();
     Entry entry = entries.get(key);
-    if (entry == null && tryMakeRoom()) {
+    boolean isWaiter = entry != null && sentTicket != NO_TICKET;
+    if (entry == null) {
+      if (!tryMakeRoom()) {
+        return createReply(State.PENDING).putLong(NO_TICKET).toBuffer();
+      }
       entry = new Entry();
       entries.put(key, entry);
     }
-    if (entry != null
-        && entry.resultPassNumber > 0
+    if (entry.resultPassNumber > 0
         && (!isOlderThanTicket(entry.resultPassNumber, ticket)
             || getNanos() - entry.resultStartNanos < SECONDS.toNanos(query.maxAgeSeconds()))) {
+      entry.waiterCount -= isWaiter ? 1 : 0;
       return entry.result.duplicate().order(ByteOrder.LITTLE_ENDIAN);
-    } else if (entry != null && !entry.isRunning) {
+    } else if (!entry.isRunning) {
+      entry.waiterCount = isAwaited(entry) ? entry.waiterCount : 0;
       schedulePass(entry, query);
     }
+    entry.waiterCount += isWaiter ? 0 : 1;
     return createReply(State.PENDING).putLong(ticket).toBuffer();
+  }
+
+  private boolean isAwaited(Entry entry) {
+    return entry.waiterCount > 0 && getNanos() - entry.resultEndNanos < RESULT_EXPIRY_NANOS;
   }
 
   private long getNanos() {
@@ -91,11 +111,10 @@ public final class SharedCounts {
     return passNumber <= ticket;
   }
 
-  /** A result that is evicted before its caller's next poll only costs another pass. */
   private boolean tryMakeRoom() {
     if (entries.size() == MAX_QUERY_COUNT) {
       entries.values().stream()
-          .filter(it -> !it.isRunning)
+          .filter(it -> !it.isRunning && !isAwaited(it))
           .findFirst()
           .ifPresent(entries.values()::remove);
     }
@@ -117,6 +136,7 @@ public final class SharedCounts {
               entry.isRunning = false;
               entry.resultPassNumber = passNumber;
               entry.resultStartNanos = startNanos;
+              entry.resultEndNanos = getNanos();
               entry.result =
                   (failure == null
                           ? counts.encode(createReply(State.COUNTED))

@@ -90,6 +90,10 @@ public final class Router {
     return environment;
   }
 
+  public long getTimeoutNanos() {
+    return config.timeoutNanos();
+  }
+
   public CutoffReader getCutoffs() {
     return new CutoffReader(environment, config);
   }
@@ -156,6 +160,11 @@ public final class Router {
             config.timeoutNanos(),
             config.maxResultBytes());
     return submitOwn(request, null, request::getResult);
+  }
+
+  /** The same, as a step of a request with this deadline. The metrics do not count it. */
+  public CompletableFuture<ReadResult> readUntil(RecordList keys, long deadlineNanos) {
+    return plainOperations.read(keys, deadlineNanos);
   }
 
   /**

@@ -4,6 +4,7 @@ import static io.lumen.cutoff.PartitionSets.intersect;
 import static io.lumen.cutoff.PartitionSets.subtract;
 
 import io.lumen.metrics.CutoffUsage;
+import io.lumen.network.PageWindow;
 import io.lumen.peer.Call;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
@@ -29,6 +30,11 @@ import java.util.function.IntSupplier;
 public final class CutoffReplica {
   /** A transfer waits for each page, so a node with few replica sets runs several for each. */
   private static final int MAX_TRANSFER_PARTITIONS = 3000;
+
+  /** The pages of all transfers share one window, which leaves few of them overdue. */
+  private static final long TARGET_PAGE_NANOS = PageFetch.OVERDUE_NANOS * 3 / 4;
+
+  private static final int MIN_WINDOW_BYTES = 64 << 10;
 
   private final NodeContext context;
   private final VotingState voting;
@@ -71,6 +77,8 @@ public final class CutoffReplica {
             cutoffs,
             pageSource,
             context.store.createBackgroundBudget(),
+            new PageWindow(MIN_WINDOW_BYTES, TARGET_PAGE_NANOS),
+            transfers::size,
             this::countStep,
             progressListener);
   }

@@ -10,19 +10,25 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Member;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Asks several homes for one page each, and repeats failed requests until it is closed. */
+/**
+ * Asks several homes for one page each, and repeats failed requests until it is closed.
+ *
+ * <p>Invariant: a source has at most one pending request, whose reply counts however late it is.
+ */
 final class PageFetch {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** As long as a catch-up waits for its second source. */
-  private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   final Page.Request request;
   final long startNanos;
@@ -31,6 +37,8 @@ final class PageFetch {
   private final List<Member> sources = new ArrayList<>();
   private final Consumer<PageFetch> listener;
   private final Map<Member, Page> pages = new LinkedHashMap<>();
+  private final Set<Member> pendingSources = new HashSet<>();
+  private long renewalNanos;
   private boolean isClosed;
 
   /** {@code listener} is called after each reply and each failure. */
@@ -45,6 +53,7 @@ final class PageFetch {
     this.request = request;
     this.listener = listener;
     startNanos = context.scheduler.getNanos();
+    renewalNanos = startNanos;
     addSources(sources);
   }
 
@@ -53,7 +62,23 @@ final class PageFetch {
     for (Member member : members) {
       if (!sources.contains(member)) {
         sources.add(member);
+        pendingSources.add(member);
         requestPage(member);
+      }
+    }
+  }
+
+  /**
+   * Asks again the sources that have answered without the partitions, or before their refresh. It
+   * does so at most once in {@link #OVERDUE_NANOS}.
+   */
+  void renewPages() {
+    if (context.scheduler.getNanos() - renewalNanos > OVERDUE_NANOS) {
+      renewalNanos = context.scheduler.getNanos();
+      for (Member source : pages.keySet()) {
+        if (!pages.get(source).isRefreshed() && pendingSources.add(source)) {
+          requestPage(source);
+        }
       }
     }
   }
@@ -104,6 +129,7 @@ final class PageFetch {
     if (isClosed) {
       return;
     } else if (reply != null && reply.status() == Status.OK) {
+      pendingSources.remove(source);
       pages.put(source, Page.decode(new ByteSource(reply.copy().body()), request));
     } else {
       context.scheduler.schedule(RETRY_NANOS, () -> requestPage(source));

@@ -15,9 +15,7 @@ final class SourceQuorum {
     WAIT,
     MERGE,
     /** Too few homes hold these partitions. */
-    SKIP,
-    /** Ask all homes anew. */
-    RETRY
+    SKIP
   }
 
   private final NodeContext context;
@@ -55,7 +53,8 @@ final class SourceQuorum {
       return Decision.SKIP;
     } else if (fetch.isOverdue() || (fetch.isSettled() && !hasAskedAll)) {
       sources = allSources;
-      return Decision.RETRY;
+      fetch.addSources(allSources);
+      fetch.renewPages();
     }
     return Decision.WAIT;
   }

@@ -1,5 +1,6 @@
 package io.lumen.cutoff;
 
+import io.lumen.network.PageWindow;
 import io.lumen.peer.LogText;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,8 @@ final class Transfer {
       LocalCutoffs cutoffs,
       PageSource localSource,
       BackgroundBudget budget,
+      PageWindow window,
+      IntSupplier transferCount,
       Consumer<Transfer> stepListener,
       Runnable passListener) {}
 
@@ -147,14 +151,15 @@ final class Transfer {
       return;
     }
     position = Math.max(position, Positions.getStart(partition));
+    int maxBytes =
+        Math.min(environment.budget().getStepBytes(), context.store.getCommitBufferBytes() / 16);
     var request =
         new Page.Request(
             local.cutoff.time(),
             kind == Kind.COPY_RESULT,
             position,
             PartitionSets.findRunEnd(pendingPartitions, position),
-            Math.min(
-                environment.budget().getStepBytes(), context.store.getCommitBufferBytes() / 16));
+            environment.window().getPageSize(environment.transferCount().getAsInt(), maxBytes));
     fetch =
         new PageFetch(context, environment.links(), quorum.getSources(), request, this::checkPages);
   }
@@ -182,10 +187,6 @@ final class Transfer {
         position =
             findMinEnd(
                 current.getPages().values().stream().filter(it -> !it.isHeld()).toList(), current);
-        requestPages();
-      }
-      case RETRY -> {
-        closeFetch();
         requestPages();
       }
     }
@@ -305,13 +306,21 @@ final class Transfer {
   private void finishStep(PageFetch current) {
     environment.stepListener().accept(this);
     context.committer.requestCommit();
+    long latencyNanos = context.scheduler.getNanos() - current.startNanos;
+    environment
+        .window()
+        .recordPage(
+            environment.transferCount().getAsInt(),
+            current.request.maxBytes(),
+            position < current.request.to(),
+            latencyNanos);
     long delayNanos =
         environment
             .budget()
             .finishStep(
                 Priority.CATCH_UP,
                 current.request.maxBytes(),
-                context.scheduler.getNanos() - current.startNanos,
+                latencyNanos,
                 context.committer.getIntervalNanos());
     context.scheduler.schedule(delayNanos, this::requestPages);
   }

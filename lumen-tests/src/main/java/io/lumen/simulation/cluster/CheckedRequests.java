@@ -131,8 +131,16 @@ public final class CheckedRequests {
 
   private <T> void await(Gateway gateway, CompletableFuture<T> future, Consumer<T> check) {
     cluster.getSimulation().runOnCompletion(future, check);
+    var _ = checkDeadline(gateway, future);
+  }
+
+  /**
+   * Returns {@code future}, and checks that it ends by the deadline of a request that starts now.
+   */
+  <T> CompletableFuture<T> checkDeadline(Gateway gateway, CompletableFuture<T> future) {
     // A paused gateway cannot answer, so the time counts in steps of its own thread.
     checkResponse(gateway, future, MAX_RESPONSE_NANOS);
+    return future;
   }
 
   private void checkResponse(Gateway gateway, CompletableFuture<?> future, long remainingNanos) {

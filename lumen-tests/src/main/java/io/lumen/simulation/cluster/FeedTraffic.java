@@ -98,7 +98,12 @@ final class FeedTraffic {
                 cluster
                     .getSimulation()
                     .runOnCompletion(
-                        ChangeFeed.readPage(gateway.router(), position.cursor(), FILTER, count)
+                        cluster
+                            .getRequests()
+                            .checkDeadline(
+                                gateway,
+                                ChangeFeed.readPage(
+                                    gateway.router(), position.cursor(), FILTER, count))
                             .<Object>handle(
                                 (page, failure) ->
                                     failure == null ? page : LumenException.unwrap(failure)),

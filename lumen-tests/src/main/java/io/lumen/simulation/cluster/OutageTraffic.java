@@ -71,8 +71,13 @@ final class OutageTraffic {
   void start() {
     var watch = new Watch(cluster.startUnlistedClient(RouterConfig.DEFAULT));
     workload.repeatUntilStopped(MILLISECONDS.toNanos(100), () -> callAnyRouter(this::sendWrite));
-    workload.repeatUntilStopped(MILLISECONDS.toNanos(700), () -> callAnyRouter(this::checkCount));
+    workload.repeatUntilStopped(MILLISECONDS.toNanos(700), this::startCount);
     workload.repeatUntilStopped(MILLISECONDS.toNanos(700), watch::startRound);
+  }
+
+  private void startCount() {
+    Gateway gateway = workload.chooseGateway();
+    callRouter(gateway, router -> cluster.getRequests().checkDeadline(gateway, checkCount(router)));
   }
 
   private void callAnyRouter(Function<Router, CompletableFuture<?>> request) {

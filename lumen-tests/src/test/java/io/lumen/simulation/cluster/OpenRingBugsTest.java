@@ -184,22 +184,6 @@ class OpenRingBugsTest extends RawRecordFixture {
         });
   }
 
-  /** All nodes restart with a one-way delay of 400 ms, and in the control of 20 ms. */
-  @Test
-  void simultaneousConnectsLivelock() {
-    assertBugShows(
-        (seed, isControl) -> {
-          startCluster(seed, 3, ClusterSettings.DEFAULT);
-          long delayNanos = MILLISECONDS.toNanos(isControl ? 20 : 400);
-          var network = cluster.getNetwork();
-          network.setConditions(network.getConditions().withDelay(delayNanos, delayNanos + 1));
-          cluster.getNodes().forEach(SimulatedNode::kill);
-          runForSeconds(2);
-          cluster.getNodes().forEach(SimulatedNode::start);
-          return !cluster.pollUntil(cluster::isStable, SECONDS.toNanos(90));
-        });
-  }
-
   /** The last node never votes with the new release. In the control, it keeps the old one. */
   @Test
   void failedLastUpgradeBlocksRollback() {
