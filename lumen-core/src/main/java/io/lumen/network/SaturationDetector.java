@@ -22,7 +22,7 @@ public class SaturationDetector {
   private static final long CAPACITY_NANOS = THRESHOLD_NANOS + TimeUnit.MILLISECONDS.toNanos(18);
 
   /** Below this, the machine or the cgroup has no CPU time left for workers. */
-  private static final double MIN_CPU_SHARE = 0.7;
+  public static final double MIN_CPU_SHARE = 0.7;
 
   private final LongSupplier clockNanos;
   private long levelNanos;

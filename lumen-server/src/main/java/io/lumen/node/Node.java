@@ -326,6 +326,7 @@ public final class Node implements StatusSource {
    * delays no packet.
    */
   public void recordEventLoopLoad(double utilization, double cpuShare) {
+    context.steps.recordCpuShare(cpuShare);
     double liveUtilization = context.steps.recordLoad(utilization, catchUp.getUrgency());
     liveLoadFraction = utilization > 0 ? liveUtilization / utilization : 1;
     context.credits.packetBudget.recordSample(liveUtilization, cpuShare);

@@ -49,7 +49,7 @@ public final class NodeContext {
     this.supportedFeatureLevel = supportedFeatureLevel;
     directory = new GossipDirectory(currentRing, viewSupplier);
     this.pacer = pacer;
-    steps = new StepQueue(scheduler, store::getRecordCount);
+    steps = new StepQueue(scheduler, store::getRecordCount, store.getScanThreadCount());
     deferredErasure = new DeferredErasure(store, currentRing);
     clocks = new PeerClocks(scheduler);
     store.setArrivalClock(clocks::getArrivalUnixMillis);

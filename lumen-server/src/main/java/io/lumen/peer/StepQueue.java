@@ -3,7 +3,9 @@ package io.lumen.peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import io.lumen.network.SaturationDetector;
 import io.lumen.network.Scheduler;
+import io.lumen.protocol.BufferPool;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.ProtocolException;
 import java.nio.ByteBuffer;
@@ -13,11 +15,11 @@ import java.util.function.LongSupplier;
 import org.agrona.BitUtil;
 
 /**
- * Runs the steps of all pulls of a node, as puller and as source, in order and one for each turn of
- * the event loop. A live request waits behind one step, however many have arrived together.
+ * Runs the steps of all pulls of a node, as puller and as source, between the turns of the event
+ * loop. A live request waits for about {@link #MAX_TURN_NANOS}, however many have arrived together.
  *
  * <p>Steps get the share of the loop's time that live traffic leaves below {@link
- * #TARGET_UTILIZATION}: each is followed by a delay in proportion to its measured duration. See
+ * #TARGET_UTILIZATION}, from a token bucket of their measured durations. See
  * journal/decisions/repair-under-load.md.
  */
 public final class StepQueue {
@@ -53,19 +55,34 @@ public final class StepQueue {
   /** A step's duration includes any pause of the process. */
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
+  /**
+   * The unused time that later steps may take, because timers are late and steps come in bursts.
+   */
+  private static final long MAX_CREDIT_NANOS = MILLISECONDS.toNanos(10);
+
+  /** No step begins after the steps of one turn have taken this long. */
+  private static final long MAX_TURN_NANOS = MILLISECONDS.toNanos(1);
+
   private final Scheduler scheduler;
   private final LongSupplier recordCount;
+  private final int maxThreadCount;
   private final ArrayDeque<Runnable> waitingSteps = new ArrayDeque<>();
   private ByteBuffer directBuffer = ByteBuffer.allocateDirect(0);
   private boolean isTurnUsed;
   private double share = 1;
+  private boolean hasSpareCpus = true;
   private long sampleStartNanos;
   private long stepNanos;
 
-  StepQueue(Scheduler scheduler, LongSupplier recordCount) {
+  /** The time from which the share allows another step. */
+  private long nextStepNanos;
+
+  StepQueue(Scheduler scheduler, LongSupplier recordCount, int maxThreadCount) {
+    this.maxThreadCount = maxThreadCount;
     this.scheduler = scheduler;
     this.recordCount = recordCount;
     sampleStartNanos = scheduler.getNanos();
+    nextStepNanos = sampleStartNanos;
   }
 
   /**
@@ -87,60 +104,93 @@ public final class StepQueue {
     return liveUtilization;
   }
 
+  /** See {@link SaturationDetector#recordCpuShare}. */
+  public void recordCpuShare(double cpuShare) {
+    hasSpareCpus = cpuShare >= SaturationDetector.MIN_CPU_SHARE;
+  }
+
+  /** Returns how many threads one step may use. */
+  public int getThreadCount() {
+    return hasSpareCpus ? maxThreadCount : 1;
+  }
+
   /** Runs {@code step}, at once if it is the first of this turn. */
   public void submitStep(Runnable step) {
     if (isTurnUsed) {
       waitingSteps.add(step);
     } else {
-      runStep(step);
+      runSteps(step);
+    }
+  }
+
+  /** The same, before all waiting steps. The caller bounds how many it submits in a row. */
+  public void submitFirstStep(Runnable step) {
+    if (isTurnUsed) {
+      waitingSteps.addFirst(step);
+    } else {
+      runSteps(step);
     }
   }
 
   /** {@code failureHandler} gets the message if a frame that has waited is malformed. */
   public void handleFrame(Frame frame, Consumer<Frame> handler, Consumer<String> failureHandler) {
     if (isTurnUsed) {
-      Frame copy = frame.copy();
+      ByteBuffer body = BufferPool.take(frame.body().remaining()).put(frame.body().slice()).flip();
       waitingSteps.add(
           () -> {
             try {
-              handler.accept(moveToDirectBuffer(copy));
+              handler.accept(frame.withBody(moveToDirectBuffer(body)));
             } catch (ProtocolException e) {
               failureHandler.accept(String.valueOf(e.getMessage()));
             }
           });
     } else {
-      runStep(() -> handler.accept(frame));
+      runSteps(() -> handler.accept(frame));
     }
   }
 
   /** The table's fast path takes only native memory. The body is valid until the next step. */
-  private Frame moveToDirectBuffer(Frame frame) {
-    ByteBuffer body = frame.body();
+  private ByteBuffer moveToDirectBuffer(ByteBuffer body) {
     if (directBuffer.capacity() < body.remaining()) {
       directBuffer =
           ByteBuffer.allocateDirect(BitUtil.findNextPositivePowerOfTwo(body.remaining()));
     }
     directBuffer.put(0, body, body.position(), body.remaining());
-    return frame.withBody(directBuffer.slice(0, body.remaining()).order(body.order()));
+    ByteBuffer moved = directBuffer.slice(0, body.remaining()).order(body.order());
+    BufferPool.recycle(body);
+    return moved;
+  }
+
+  private void runSteps(Runnable firstStep) {
+    isTurnUsed = true;
+    long turnStartNanos = scheduler.getNanos();
+    nextStepNanos = Math.max(nextStepNanos, turnStartNanos - MAX_CREDIT_NANOS);
+    try {
+      runStep(firstStep);
+      while (!waitingSteps.isEmpty()
+          && scheduler.getNanos() >= nextStepNanos
+          && scheduler.getNanos() - turnStartNanos < MAX_TURN_NANOS) {
+        runStep(waitingSteps.remove());
+      }
+    } finally {
+      long delayNanos = Math.max(nextStepNanos - scheduler.getNanos(), MIN_DELAY_NANOS);
+      scheduler.schedule(delayNanos, this::startTurn);
+    }
   }
 
   private void runStep(Runnable step) {
-    isTurnUsed = true;
     long startNanos = scheduler.getNanos();
-    try {
-      step.run();
-    } finally {
-      long durationNanos = scheduler.getNanos() - startNanos;
-      stepNanos += durationNanos;
-      long delayNanos = (long) ((double) durationNanos * (1 - share) / share);
-      scheduler.schedule(Math.clamp(delayNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS), this::startTurn);
-    }
+    step.run();
+    long durationNanos = scheduler.getNanos() - startNanos;
+    stepNanos += durationNanos;
+    nextStepNanos +=
+        Math.min((long) ((double) durationNanos / share), durationNanos + MAX_DELAY_NANOS);
   }
 
   private void startTurn() {
     isTurnUsed = false;
     if (!waitingSteps.isEmpty()) {
-      runStep(waitingSteps.remove());
+      runSteps(waitingSteps.remove());
     }
   }
 }

@@ -305,6 +305,19 @@ public final class CatchUp {
     }
   }
 
+  private Stream<Pull> findRunningPulls() {
+    return tasks.stream()
+        .filter(task -> task.isPulling)
+        .flatMap(task -> task.pulls.stream())
+        .filter(pull -> !pull.isComplete() && pull.getLink().isEstablished());
+  }
+
+  /** Returns whether a pull of this node uses {@code source}, or is about to. */
+  private boolean isInUse(Member source) {
+    return tasks.stream().anyMatch(it -> it.pulls.isEmpty() && it.sources.indexOf(source) == 0)
+        || findRunningPulls().anyMatch(it -> it.getLink().getDiskId() == source.diskId());
+  }
+
   /** The pulls of one replica set. */
   private final class Task implements Pull.Owner {
     final ReplicaSet replicaSet;
@@ -318,6 +331,9 @@ public final class CatchUp {
     final List<Pull> pulls = new ArrayList<>();
     boolean isPulling = true;
     boolean hasReplacedSource;
+
+    /** The sources before each of which all pulls were complete or stalled. */
+    int dueSourceCount;
 
     /** What the first pull had completed when the second began. Digests let the second skip it. */
     double skippedFraction;
@@ -379,8 +395,11 @@ public final class CatchUp {
         context.committer.runWhenFlushed(0, this::finish);
         return;
       }
+      if (dueSourceCount < sources.size() && areAllCompleteOrStalled(NEXT_SOURCE_NANOS)) {
+        dueSourceCount++;
+      }
       replaceSlowSource();
-      if (pulls.size() < sources.size() && areAllCompleteOrStalled(NEXT_SOURCE_NANOS)) {
+      if (pulls.size() < dueSourceCount || canUseSecondSource()) {
         if (usesDigests() && !pulls.isEmpty() && pulls.getFirst().getCompletedFraction() < 1) {
           skippedFraction = pulls.getFirst().getCompletedFraction();
         }
@@ -405,6 +424,19 @@ public final class CatchUp {
       }
     }
 
+    /** An idle source sends what the first has not sent yet, so the faster one sends more. */
+    boolean canUseSecondSource() {
+      return pulls.size() == 1
+          && sources.size() > 1
+          && nextCopy == null
+          && isSpareSource(sources.get(1))
+          && countRecords(replicaSet) >= minSplitRecordCount;
+    }
+
+    boolean isSpareSource(Member source) {
+      return isVoting(source) && !isEvicting(source) && !isInUse(source);
+    }
+
     /**
      * Swaps a slow source with the last one, and discards its pull: the state is as if the sources
      * had always had the new order. It happens once, because this node may be the slow one.
@@ -415,11 +447,9 @@ public final class CatchUp {
           || Math.max(pulls.size(), requiredCount) >= sources.size()) {
         return;
       }
-      Member unusedSource = sources.getLast();
       if (pulls.getLast().getSlowStepCount() >= MAX_SLOW_STEPS
           && !pulls.getLast().isComplete()
-          && isVoting(unusedSource)
-          && !isEvicting(unusedSource)) {
+          && isSpareSource(sources.getLast())) {
         hasReplacedSource = true;
         pulls.removeLast().cancel();
         Collections.swap(sources, pulls.size(), sources.size() - 1);
@@ -432,7 +462,7 @@ public final class CatchUp {
      */
     boolean needsRecoveryReserve() {
       return !isCopy
-          && pulls.size() == sources.size()
+          && dueSourceCount == sources.size()
           && pulls.stream().noneMatch(Pull::isComplete);
     }
 
@@ -471,7 +501,7 @@ public final class CatchUp {
 
     @Override
     public int countConcurrentPulls() {
-      return Math.max(1, tasks.size());
+      return Math.max(1, Math.max(tasks.size(), (int) findRunningPulls().count()));
     }
 
     @Override
@@ -506,7 +536,7 @@ public final class CatchUp {
     /** A copy must create a third replica, and a catch-up first uses the recovery reserve. */
     @Override
     public @Nullable Link findThirdHome(long sourceDiskId) {
-      if (isCopy || pulls.size() < sources.size() || !context.store.mayRefuseRecovery()) {
+      if (isCopy || dueSourceCount < sources.size() || !context.store.mayRefuseRecovery()) {
         return null;
       }
       return pulls.stream()

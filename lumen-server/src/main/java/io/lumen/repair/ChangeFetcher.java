@@ -10,6 +10,7 @@ import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import io.lumen.storage.BackgroundBudget;
 import io.lumen.storage.ChangePage;
+import io.lumen.storage.ChangeReader;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -90,7 +91,9 @@ final class ChangeFetcher extends Fetcher {
         : SUB_TABLE_RECORDS;
   }
 
-  private final class ChangeExchange extends FetchExchange {
+  private final class ChangeExchange extends FetchExchange implements Exchange.Scan {
+    private final ArrayDeque<Interval> unlistedIntervals = new ArrayDeque<>();
+    private final ByteSink list = new ByteSink();
     private final ChangeScan scan;
     private long sourceNanos;
 
@@ -99,11 +102,33 @@ final class ChangeFetcher extends Fetcher {
       int maxCostBytes = maxBytes / 4 * 3;
       scan =
           new ChangeScan(
-              store,
               fingerprinter,
               listsAllRecords ? 0 : after.localCommit(),
               listsAllRecords ? Long.MAX_VALUE : through.localCommit(),
               maxCostBytes);
+      takeIntervals();
+    }
+
+    private void takeIntervals() {
+      long positionCount =
+          Math.max(1, (long) (positionsPerByte * maxBytes * BackgroundBudget.TARGET_FRACTION));
+      while (positionCount > 0
+          && !queuedIntervals.isEmpty()
+          && unlistedIntervals.size() < RepairSource.MAX_INTERVALS) {
+        Interval queued = queuedIntervals.getFirst();
+        long end = queued.from() + Math.min(positionCount, queued.countPositions());
+        unlistedIntervals.add(removePrefix(queuedIntervals, end));
+        positionCount -= end - queued.from();
+      }
+    }
+
+    /** Removes and returns the part of the first interval before {@code end}. */
+    private static Interval removePrefix(ArrayDeque<Interval> queue, long end) {
+      Interval first = queue.removeFirst();
+      if (end < first.to()) {
+        queue.addFirst(new Interval(end, first.to()));
+      }
+      return new Interval(first.from(), end);
     }
 
     @Override
@@ -116,43 +141,35 @@ final class ChangeFetcher extends Fetcher {
       return sourceNanos;
     }
 
+    /** Lists the fingerprints of the first intervals. */
     @Override
-    public long buildRequest(ByteSink request) {
-      fingerprinter.encode(request).putInt(maxBytes);
-      request.putLong(after.sourceCommit()).putLong(through.sourceCommit());
-      int start = request.putInt(0).getSize();
-      long positionCount =
-          Math.max(1, (long) (positionsPerByte * maxBytes * BackgroundBudget.TARGET_FRACTION));
-      while (positionCount > 0
-          && !queuedIntervals.isEmpty()
+    public void accept(ChangeReader reader) {
+      while (!unlistedIntervals.isEmpty()
           && intervals.size() < RepairSource.MAX_INTERVALS
           && !scan.isExhausted()) {
-        positionCount -= listInterval(request, positionCount).countPositions();
+        Interval next = unlistedIntervals.getFirst();
+        ChangePage page = scan.collectPage(reader, next.from(), next.to());
+        list.ensureSpace(page.getCount() * Long.BYTES);
+        for (long fingerprint : scan.computeFingerprints(page)) {
+          list.putLong(fingerprint);
+        }
+        LongArrayList received = receivedByPosition.get(next.from());
+        if (received != null) {
+          received.forEachOrderedLong(list::putLong);
+        }
+        intervals.add(removePrefix(unlistedIntervals, page.getEnd()));
       }
-      request.getBuffer().putInt(start - Integer.BYTES, request.getSize() - start);
-      intervals.forEach(interval -> request.putLong(interval.from()).putLong(interval.to()));
-      return scan.getCostBytes() / BackgroundBudget.SCAN_COST_BYTES;
     }
 
-    /** Takes up to {@code maxPositionCount} positions from the queue, and returns them. */
-    private Interval listInterval(ByteSink request, long maxPositionCount) {
-      Interval queued = queuedIntervals.removeFirst();
-      ChangePage page =
-          scan.collectPage(
-              queued.from(), queued.from() + Math.min(maxPositionCount, queued.countPositions()));
-      long end = page.getEnd();
-      for (long fingerprint : scan.computeFingerprints(page)) {
-        request.putLong(fingerprint);
-      }
-      LongArrayList received = receivedByPosition.get(queued.from());
-      if (received != null) {
-        received.forEachOrderedLong(request::putLong);
-      }
-      if (end < queued.to()) {
-        queuedIntervals.addFirst(new Interval(end, queued.to()));
-      }
-      intervals.add(new Interval(queued.from(), end));
-      return intervals.getLast();
+    @Override
+    public long buildRequest(ByteSink request) {
+      unlistedIntervals.reversed().forEach(queuedIntervals::addFirst);
+      fingerprinter.encode(request).putInt(maxBytes);
+      request.putLong(after.sourceCommit()).putLong(through.sourceCommit());
+      request.putInt(list.getSize()).put(list.toBuffer());
+      list.release();
+      intervals.forEach(interval -> request.putLong(interval.from()).putLong(interval.to()));
+      return scan.getCostBytes() / BackgroundBudget.SCAN_COST_BYTES;
     }
 
     @Override

@@ -4,7 +4,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.repair.Fingerprinter.Scope;
 import io.lumen.storage.BackgroundBudget;
 import io.lumen.storage.ChangePage;
-import io.lumen.storage.RecordStore;
+import io.lumen.storage.ChangeReader;
 
 /**
  * Finds the records that a range of commits has changed, for one request of a {@link ChangeFetcher}
@@ -20,7 +20,6 @@ final class ChangeScan {
   /** Keeps a nearly exhausted scan from sorting a sub-table for a few records. */
   private static final int MIN_PAGE_RECORDS = 64;
 
-  private final RecordStore store;
   private final Fingerprinter fingerprinter;
   private final boolean hashesValues;
   private final long afterCommit;
@@ -32,13 +31,7 @@ final class ChangeScan {
   private long storedCount;
 
   /** Records that cleaning has logged again may be found whatever their commit. */
-  ChangeScan(
-      RecordStore store,
-      Fingerprinter fingerprinter,
-      long afterCommit,
-      long throughCommit,
-      int maxCostBytes) {
-    this.store = store;
+  ChangeScan(Fingerprinter fingerprinter, long afterCommit, long throughCommit, int maxCostBytes) {
     this.fingerprinter = fingerprinter;
     this.afterCommit = afterCommit;
     this.throughCommit = throughCommit;
@@ -68,7 +61,7 @@ final class ChangeScan {
   }
 
   /** Returns the next page of {@code [from, to)}. */
-  ChangePage collectPage(long from, long to) {
+  ChangePage collectPage(ChangeReader reader, long from, long to) {
     int maxRecords =
         Math.max(
             MIN_PAGE_RECORDS, (int) (maxCostBytes - costBytes) / BackgroundBudget.SCAN_COST_BYTES);
@@ -77,8 +70,8 @@ final class ChangeScan {
             ? maxRecords * BackgroundBudget.SCAN_COST_BYTES * HASHED_BYTES_PER_COST_BYTE
             : Integer.MAX_VALUE;
     ChangePage page =
-        store.collectChanges(from, to, afterCommit, throughCommit, maxRecords, maxBytes);
-    long recordCount = store.countRecords(from, page.getEnd());
+        reader.collectChanges(from, to, afterCommit, throughCommit, maxRecords, maxBytes);
+    long recordCount = reader.countRecords(from, page.getEnd());
     changedCount += page.getCount();
     storedCount += recordCount;
     costBytes +=

@@ -3,17 +3,26 @@ package io.lumen.repair;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
+import io.lumen.storage.ChangeReader;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** One request of a {@link Pull}, and its reply. */
 interface Exchange {
+  /**
+   * Takes its intervals when it is created, and reads the table on any thread before it is built.
+   */
+  interface Scan extends Exchange, Consumer<ChangeReader> {}
+
   FrameType getType();
 
-  /** Takes intervals from their queue, and returns the number of records that it scans. */
+  /**
+   * Writes the request, and returns the number of records that it has scanned. It takes intervals
+   * from their queue, unless it is a {@link Scan}.
+   */
   long buildRequest(ByteSink request);
 
-  /** Returns the intervals that {@link #buildRequest} has taken. */
+  /** Returns the intervals of the request. */
   List<Interval> getIntervals();
 
   /** Passes false to {@code completion} if the request must be repeated. */

@@ -269,23 +269,43 @@ final class Pull {
    * failed step calls back at once, and is redone.
    */
   void step(Consumer<Step> callback) {
-    if (!isRequestQueued && canSendRequest()) {
+    // Waiting for a free slot for each thread leaves at least three quarters of the window in use.
+    int batchSize = Math.clamp(countSlots() / 4, 1, context.steps.getThreadCount());
+    if (!isRequestQueued && canSendRequest(batchSize)) {
       isRequestQueued = true;
-      context.steps.submitStep(
+      // Behind a burst of replies, the request would leave the source idle.
+      context.steps.submitFirstStep(
           () -> {
             isRequestQueued = false;
-            if (canSendRequest()) {
-              sendRequest(createExchange(), callback);
+            if (canSendRequest(1)) {
+              sendRequests(callback);
               step(callback);
             }
           });
     }
   }
 
-  private boolean canSendRequest() {
+  /** Builds up to one request for each thread. */
+  private void sendRequests(Consumer<Step> callback) {
+    long startNanos = context.scheduler.getNanos();
+    List<Exchange.Scan> scans = new ArrayList<>();
+    for (int count = context.steps.getThreadCount(); count > 0 && canSendRequest(1); count--) {
+      Exchange exchange = createExchange();
+      activeExchanges.add(exchange);
+      if (exchange instanceof Exchange.Scan scan) {
+        scans.add(scan);
+      } else {
+        sendRequest(exchange, startNanos, callback);
+      }
+    }
+    store.scanChanges(scans);
+    scans.forEach(scan -> sendRequest(scan, startNanos, callback));
+  }
+
+  private boolean canSendRequest(int requestCount) {
     return !isCancelled
         && hasQueuedIntervals()
-        && hasFreeSlot()
+        && countFreeSlots() >= requestCount
         && link.isEstablished()
         && !receiver.isAwaitingCapacity();
   }
@@ -294,10 +314,14 @@ final class Pull {
    * Overlapping steps need not wait for this node's commit, which would send their requests in
    * bursts. Work at the minimum rate does.
    */
-  private boolean hasFreeSlot() {
-    int slotCount = Math.ceilDiv(getStepCount(), owner.countConcurrentPulls());
+  private int countFreeSlots() {
+    int slotCount = countSlots();
     int uncommittedSlotCount = owner.getPriority() == Priority.MINIMUM ? 0 : slotCount - 1;
-    return activeExchanges.size() + Math.max(0, yieldingCount - uncommittedSlotCount) < slotCount;
+    return slotCount - activeExchanges.size() - Math.max(0, yieldingCount - uncommittedSlotCount);
+  }
+
+  private int countSlots() {
+    return Math.ceilDiv(getStepCount(), owner.countConcurrentPulls());
   }
 
   /** Returns how many steps share the budget's window. The commit buffer bounds their memory. */
@@ -323,12 +347,11 @@ final class Pull {
     return descent.createExchange(stepBytes);
   }
 
-  private void sendRequest(Exchange exchange, Consumer<Step> callback) {
-    long startNanos = context.scheduler.getNanos();
+  private void sendRequest(Exchange exchange, long startNanos, Consumer<Step> callback) {
     var request = new ByteSink();
     long scannedCount = exchange.buildRequest(request);
     int requestBytes = request.getSize();
-    activeExchanges.add(exchange);
+    long roundTripNanos = link.getMinRoundTripNanos();
     context.statistics.repairRecordsScanned += scannedCount;
     context.statistics.repairBytesSent += Frame.HEADER_BYTES + requestBytes;
     link.send(
@@ -337,6 +360,9 @@ final class Pull {
         request.toBuffer(),
         (_, reply) -> {
           long replyNanos = context.scheduler.getNanos();
+          if (reply == null) {
+            owner.getBudget().failStep(replyNanos - startNanos);
+          }
           int replyBytes = reply == null ? 0 : reply.getSize();
           long costBytes =
               requestBytes + replyBytes + scannedCount * BackgroundBudget.SCAN_COST_BYTES;
@@ -349,7 +375,11 @@ final class Pull {
                   long queueNanos =
                       exchange.getSourceNanos() + context.scheduler.getNanos() - replyNanos;
                   yieldToLiveTraffic(
-                      startNanos, queueNanos, costBytes, () -> callback.accept(step));
+                      startNanos,
+                      roundTripNanos,
+                      queueNanos,
+                      costBytes,
+                      () -> callback.accept(step));
                   if (owner.getPriority() != Priority.MINIMUM) {
                     step(callback);
                   }
@@ -419,7 +449,11 @@ final class Pull {
    *     where a step delays no live request. The rest shows the load of the link and of this disk.
    */
   private void yieldToLiveTraffic(
-      long startNanos, long queueNanos, long costBytes, Runnable continuation) {
+      long startNanos,
+      long roundTripNanos,
+      long queueNanos,
+      long costBytes,
+      Runnable continuation) {
     yieldingCount++;
     BackgroundBudget budget = owner.getBudget();
     Priority priority = owner.getPriority();
@@ -437,7 +471,9 @@ final class Pull {
           boolean isSlow = budget.exceedsTargetLatency(priority, latencyNanos, batchingNanos);
           slowStepCount = Math.max(0, slowStepCount + (isSlow ? 1 : -1));
           long exemptNanos =
-              Math.max(batchingNanos, Math.min(queueNanos, MAX_QUEUE_NANOS) + batchingNanos / 2);
+              roundTripNanos
+                  + Math.max(
+                      batchingNanos, Math.min(queueNanos, MAX_QUEUE_NANOS) + batchingNanos / 2);
           context.scheduler.schedule(
               budget.finishStep(priority, costBytes, latencyNanos, exemptNanos, getStepCount()),
               () -> resume(continuation));

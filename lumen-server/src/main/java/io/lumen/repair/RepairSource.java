@@ -1,7 +1,5 @@
 package io.lumen.repair;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.lumen.peer.Call;
 import io.lumen.peer.EpochFence;
 import io.lumen.peer.NodeContext;
@@ -18,9 +16,11 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.LongBinaryOperator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -40,17 +40,19 @@ public final class RepairSource {
   /** After splits, this node may have to read far more records than the puller has. */
   private static final int MAX_DIGEST_READS = 2 * MAX_FETCH_RECORDS;
 
-  private static final int INITIAL_REPLY_BYTES = 1 << 10;
-
   private final NodeContext context;
   private final VotingState voting;
   private final EpochFence epochFence;
+
+  private final ArrayDeque<WaitingFetch> waitingFetches = new ArrayDeque<>();
 
   /** The record bytes logged in this run as of the latest watermark request, or -1. */
   private long loggedRecordBytes = -1;
 
   /** No later commit has one of those bytes. */
   private long lastRecordCommit;
+
+  private record WaitingFetch(Call call, Frame frame, long arrivalNanos) {}
 
   public RepairSource(NodeContext context, VotingState voting, EpochFence epochFence) {
     this.context = context;
@@ -164,27 +166,40 @@ public final class RepairSource {
    * and the records that the puller lacks.
    */
   public void handleFetchChanges(Call call, Frame frame) {
-    long arrivalNanos = context.scheduler.getNanos();
-    context.steps.handleFrame(
-        frame, it -> answerFetchChanges(call, it, arrivalNanos), _ -> call.connection().close());
+    waitingFetches.add(new WaitingFetch(call, frame.copy(), context.scheduler.getNanos()));
+    context.steps.submitStep(this::answerWaitingFetches);
   }
 
-  private void answerFetchChanges(Call call, Frame frame, long arrivalNanos) {
-    var reply = new ByteSink(INITIAL_REPLY_BYTES, true).putInt(0).putLong(0);
-    int timeOffset = reply.reserve(Integer.BYTES);
-    var source = new ByteSource(frame.body());
-    var changes = new ChangeReply(context.store, source, reply);
-    if (appendIntervals(call, frame, source, reply, changes::appendRecords)) {
-      replyWhenFlushed(
-          call,
-          reply,
-          () -> {
-            long micros = NANOSECONDS.toMicros(context.scheduler.getNanos() - arrivalNanos);
-            reply.getBuffer().putInt(timeOffset, Math.clamp(micros, 0, Integer.MAX_VALUE));
-          });
+  /** Answers one request on each thread. The steps of all but the first then find none. */
+  private void answerWaitingFetches() {
+    List<WaitingFetch> fetches = new ArrayList<>();
+    List<ChangeReply> replies = new ArrayList<>();
+    while (!waitingFetches.isEmpty() && fetches.size() < context.steps.getThreadCount()) {
+      WaitingFetch fetch = waitingFetches.remove();
+      try {
+        var reply = new ChangeReply(context.store, new ByteSource(fetch.frame().body()));
+        if (reply.getIntervals().stream()
+            .allMatch(it -> admit(fetch.call(), fetch.frame(), it.from(), it.to()))) {
+          fetches.add(fetch);
+          replies.add(reply);
+        }
+      } catch (ProtocolException e) {
+        fetch.call().connection().close();
+      }
     }
-    context.statistics.repairRecordsSent += changes.getRecordCount();
-    context.statistics.repairRecordsScanned += changes.getScannedCount();
+    context.store.scanChanges(replies);
+    for (int index = 0; index < fetches.size(); index++) {
+      sendChanges(fetches.get(index), replies.get(index));
+    }
+  }
+
+  private void sendChanges(WaitingFetch fetch, ChangeReply reply) {
+    context.statistics.repairRecordsSent += reply.getRecordCount();
+    context.statistics.repairRecordsScanned += reply.getScannedCount();
+    replyWhenFlushed(
+        fetch.call(),
+        reply.getSink(),
+        () -> reply.setSourceNanos(context.scheduler.getNanos() - fetch.arrivalNanos()));
   }
 
   /** The request is that of a {@link StoredKeyFetcher}. */
@@ -197,7 +212,9 @@ public final class RepairSource {
     var reply = new ByteSink().putInt(0).putLong(0);
     var source = new ByteSource(frame.body());
     var successors = new StoredKeyReply(context.store, source, reply);
-    answerFetch(call, frame, source, reply, successors::appendRecords);
+    if (appendIntervals(call, frame, source, reply, successors)) {
+      replyWhenFlushed(call, reply);
+    }
     context.statistics.repairRecordsSent += successors.getRecordCount();
   }
 
@@ -237,21 +254,9 @@ public final class RepairSource {
         Records.computePartition(buffer, offset), Records.hashKey(buffer, offset));
   }
 
-  private void answerFetch(
-      Call call, Frame frame, ByteSource intervals, ByteSink reply, LongBinaryOperator appender) {
-    if (appendIntervals(call, frame, intervals, reply, appender)) {
-      replyWhenFlushed(call, reply);
-    }
-  }
-
-  /**
-   * Returns false if it has refused the request.
-   *
-   * @param appender appends the records of an interval to {@code reply}, and returns the position
-   *     reached
-   */
+  /** Returns false if it has refused the request. */
   private boolean appendIntervals(
-      Call call, Frame frame, ByteSource intervals, ByteSink reply, LongBinaryOperator appender) {
+      Call call, Frame frame, ByteSource intervals, ByteSink reply, StoredKeyReply successors) {
     int completedCount = 0;
     for (; intervals.hasRemaining(); completedCount++) {
       long from = intervals.getLong();
@@ -259,7 +264,7 @@ public final class RepairSource {
       if (!admit(call, frame, from, to)) {
         return false;
       }
-      long end = appender.applyAsLong(from, to);
+      long end = successors.appendRecords(from, to);
       if (end < to) {
         reply.getBuffer().putLong(Integer.BYTES, end);
         break;

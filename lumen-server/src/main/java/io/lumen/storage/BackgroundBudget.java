@@ -179,6 +179,13 @@ public final class BackgroundBudget {
     return 0;
   }
 
+  /** Records a step without a reply. If it was too large for the link, the next one is not. */
+  public void failStep(long latencyNanos) {
+    if (latencyNanos > MAX_LATENCY_NANOS) {
+      setWindowBytes(MIN_STEP_BYTES);
+    }
+  }
+
   private void setWindowBytes(double byteCount) {
     windowBytes = Math.clamp((long) byteCount, MIN_STEP_BYTES, MAX_WINDOW_BYTES);
   }

@@ -4,9 +4,13 @@ import io.lumen.network.WorkerThreads;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +76,18 @@ final class ParallelScanner {
     }
   }
 
+  /** See {@link RecordStore#scanChanges}. */
+  void scanChanges(
+      List<? extends Consumer<ChangeReader>> scans,
+      Function<IntervalQueries, ChangeReader> readerFactory) {
+    List<ChangeReader> readers =
+        IntStream.range(0, scans.size())
+            .mapToObj(index -> readerFactory.apply(getScanner(index).queries))
+            .toList();
+    workers.runTasks(
+        scans.size(), scans.size(), index -> scans.get(index).accept(readers.get(index)));
+  }
+
   private void scanParts(int partCount, long recordCount, ObjIntConsumer<ThreadScanner> task) {
     int threadCount =
         Math.clamp(recordCount / MIN_RECORDS_PER_THREAD, 1, Math.min(partCount, scanners.length));
@@ -98,6 +114,7 @@ final class ParallelScanner {
   /** The buffers of one thread. */
   private final class ThreadScanner {
     private final RecordTable view = table.createView(allocator);
+    private final IntervalQueries queries = new IntervalQueries(table);
     private final SilenceScanner silenceScanner = new SilenceScanner(allocator);
     private final ByteSink hashBuffer = new ByteSink();
     private final long[] groupEntries = new long[FastPath.KEY_COUNT];

@@ -70,9 +70,10 @@ final class PartitionSummaries {
 
   /**
    * Returns an upper bound of the last commit that stored a record of the partition, which {@code
-   * pendingCommit} also is. An exact number would cost each write another cache miss.
+   * pendingCommit} also is. An exact number would cost each write another cache miss. Concurrent
+   * scans call it.
    */
-  long pollLastChangeCommit(int partition, long pendingCommit) {
+  synchronized long pollLastChangeCommit(int partition, long pendingCommit) {
     if ((words[2 * partition] & CHANGED_FLAG) != 0) {
       words[2 * partition] &= ~CHANGED_FLAG;
       lastChangeCommits[partition] = pendingCommit;

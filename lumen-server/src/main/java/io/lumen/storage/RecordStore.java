@@ -7,11 +7,11 @@ import io.lumen.protocol.KeyedHash;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
-import io.lumen.storage.Entries.ChangeFilter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
@@ -531,17 +531,18 @@ public final class RecordStore implements AutoCloseable {
    */
   public ChangePage collectChanges(
       long from, long to, long afterCommit, long throughCommit, int maxRecords, int maxBytes) {
-    ChangeFilter filter = createChangeFilter(afterCommit, throughCommit);
-    return intervals.collectChanges(from, to, filter, getPendingCommit(), maxRecords, maxBytes);
+    return createChangeReader(intervals)
+        .collectChanges(from, to, afterCommit, throughCommit, maxRecords, maxBytes);
   }
 
-  private ChangeFilter createChangeFilter(long afterCommit, long throughCommit) {
-    long openCommit = log.getOpenCommit();
-    return new ChangeFilter(
-        openCommit,
-        afterCommit,
-        Math.min(throughCommit, openCommit),
-        cleaner.getLastCopiedCommit());
+  /** Runs up to {@link #getScanThreadCount} scans concurrently, and returns when all have ended. */
+  public void scanChanges(List<? extends Consumer<ChangeReader>> scans) {
+    scanner.scanChanges(scans, this::createChangeReader);
+  }
+
+  private ChangeReader createChangeReader(IntervalQueries queries) {
+    return new ChangeReader(
+        queries, log.getOpenCommit(), getPendingCommit(), cleaner.getLastCopiedCommit());
   }
 
   /**

@@ -17,7 +17,7 @@ class StepQueueTest {
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private long recordCount;
-  private final StepQueue queue = new StepQueue(scheduler, () -> recordCount);
+  private final StepQueue queue = new StepQueue(scheduler, () -> recordCount, 1);
   private int stepCount;
 
   @ParameterizedTest
