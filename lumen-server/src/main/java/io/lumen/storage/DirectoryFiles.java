@@ -1,5 +1,6 @@
 package io.lumen.storage;
 
+import io.lumen.network.WorkerThreads;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +22,9 @@ import java.util.concurrent.ConcurrentHashMap;
 abstract class DirectoryFiles implements ReadableDisk {
   /** An empty file that holds the lock, and whose inode and birth time identify the directory. */
   static final String FINGERPRINT_FILE_NAME = "fingerprint";
+
+  /** Direct reads have no read-ahead, and a disk needs several in flight for its bandwidth. */
+  private static final int READ_THREAD_COUNT = 4;
 
   /** Any other file may vanish or be unreadable at any time, which must not stop the node. */
   private static final String LISTED_FILES_GLOB = "{identity,clean-stop,segment-*.log}";
@@ -128,6 +132,11 @@ abstract class DirectoryFiles implements ReadableDisk {
           }
           return path;
         });
+  }
+
+  @Override
+  public WorkerThreads getReadThreads() {
+    return new WorkerThreads(READ_THREAD_COUNT);
   }
 
   static <T> T run(String action, Path path, FileOperation<T> operation) {

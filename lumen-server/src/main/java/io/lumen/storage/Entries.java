@@ -106,6 +106,11 @@ final class Entries {
     return entry & ADDRESS_MASK;
   }
 
+  /** Returns the low bits of the commit number, which suffice for {@link #create}. */
+  static long getCommitBits(long entry) {
+    return entry >>> COMMIT_SHIFT;
+  }
+
   /** Returns a commit number that makes the version durable. */
   static long getRequiredCommit(long entry, long openCommit) {
     return isCopied(entry) ? 0 : openCommit - getAge(entry, openCommit);

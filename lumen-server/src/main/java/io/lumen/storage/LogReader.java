@@ -2,7 +2,6 @@ package io.lumen.storage;
 
 import io.lumen.storage.Segments.Segment;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,24 +10,17 @@ final class LogReader implements AutoCloseable {
   /** Accepts the commits of any log, because the identity file does not say which one it is. */
   static final long ANY_LOG_ID = 0;
 
-  private static final int MAX_READ_AHEAD_BYTES = 4 << 20;
-
   private final ReadableDisk disk;
   private final Segments segments;
-  private final Memory memory;
-  private final int readAheadBytes;
+  private final LogWindow window;
   private long logId;
-  private ByteBuffer window;
-  private long windowStart;
-  private long windowEnd;
+  private ByteBuffer payload = ByteBuffer.allocate(0);
 
   LogReader(ReadableDisk disk, Segments segments, StorageConfig config, long logId) {
     this.disk = disk;
     this.segments = segments;
     this.logId = logId;
-    memory = Memory.select(config);
-    readAheadBytes = Math.min(config.minSegmentBytes(), MAX_READ_AHEAD_BYTES);
-    window = memory.allocate(readAheadBytes, true);
+    window = new LogWindow(disk, segments, config);
   }
 
   /**
@@ -39,11 +31,8 @@ final class LogReader implements AutoCloseable {
   @Nullable CommitHeader findLastCommit(List<CommitHeader> laterHeaders) {
     for (Segment segment : segments.getAll().reversed()) {
       for (long end = segment.end(); end > segment.start(); end -= Disk.BLOCK_BYTES) {
-        long position = end - Disk.BLOCK_BYTES;
-        if (position < windowStart || end > windowEnd) {
-          fillWindow(Math.max(segment.start(), end - readAheadBytes), end);
-        }
-        CommitHeader header = readHeader(position);
+        window.moveBackward(segment.start(), end);
+        CommitHeader header = readHeader(end - Disk.BLOCK_BYTES);
         if (header != null) {
           if (hasValidPayload(header)) {
             if (logId == ANY_LOG_ID) {
@@ -91,14 +80,13 @@ final class LogReader implements AutoCloseable {
   }
 
   /** Returns the payload of the commit that was found last, valid until the next search. */
-  ByteBuffer getPayload(CommitHeader header) {
-    int offset = (int) (header.position() - windowStart) + CommitHeader.BYTES;
-    return window.slice(offset, header.getPayloadBytes()).order(ByteOrder.LITTLE_ENDIAN);
+  ByteBuffer getPayload() {
+    return payload;
   }
 
   @Override
   public void close() {
-    memory.free(window);
+    window.close();
   }
 
   private @Nullable CommitHeader readCommit(long position) {
@@ -107,8 +95,7 @@ final class LogReader implements AutoCloseable {
   }
 
   private @Nullable CommitHeader readHeader(long position) {
-    require(position, Disk.BLOCK_BYTES);
-    CommitHeader header = CommitHeader.decode(window, (int) (position - windowStart));
+    CommitHeader header = CommitHeader.decode(window.readRange(position, Disk.BLOCK_BYTES), 0);
     if (header == null
         || header.position() != position
         || (logId != ANY_LOG_ID && header.logId() != logId)) {
@@ -122,35 +109,8 @@ final class LogReader implements AutoCloseable {
   }
 
   private boolean hasValidPayload(CommitHeader header) {
-    require(header.position(), header.getSize());
-    ByteBuffer payload = getPayload(header);
+    payload = window.readRange(header.position() + CommitHeader.BYTES, header.getPayloadBytes());
     int checksum = CommitHeader.computeChecksum(payload, 0, payload.capacity());
     return checksum == header.payloadChecksum();
-  }
-
-  private void require(long position, int length) {
-    if (position < windowStart || position + length > windowEnd) {
-      fillWindow(position, position + length + readAheadBytes - Disk.BLOCK_BYTES);
-    }
-  }
-
-  /** Moves the window to {@code [from, to)}, and reads only what it did not end with before. */
-  private void fillWindow(long from, long to) {
-    int keptBytes =
-        from >= windowStart && from < windowEnd ? (int) (Math.min(windowEnd, to) - from) : 0;
-    if (keptBytes > 0) {
-      window.put(0, window, (int) (from - windowStart), keptBytes);
-    }
-    window = memory.ensureCapacity(window, (int) (to - from), keptBytes);
-    windowStart = from;
-    windowEnd = to;
-    ByteBuffer target = window.slice(keptBytes, (int) (to - from) - keptBytes);
-    var parts = segments.split(from + keptBytes, target);
-    if (parts.stream().mapToInt(part -> part.data().remaining()).sum() != target.remaining()) {
-      for (int offset = 0; offset < target.capacity(); offset += Long.BYTES) {
-        target.putLong(offset, 0);
-      }
-    }
-    parts.forEach(part -> disk.read(part.fileName(), part.offset(), part.data()));
   }
 }

@@ -92,7 +92,7 @@ final class LogRecovery {
         if (header.position() > position) {
           damage.add(new LogRange(position, header.position()));
         }
-        commitConsumer.accept(header, reader.getPayload(header));
+        commitConsumer.accept(header, reader.getPayload());
         checkpoints.add(header);
         position = header.getEndPosition();
       }

@@ -28,6 +28,17 @@ final class NativeRecords {
     return Records.decodeGeneration(descriptor, getTrailer(descriptor, record));
   }
 
+  /** See {@link RecordTable#computeDigest}. */
+  static long computeDigest(long keyHash, long record) {
+    int descriptor = getInt(record);
+    return RecordTable.computeDigest(
+        keyHash,
+        getGeneration(descriptor, record),
+        Records.decodeTombstone(descriptor),
+        getSequence(record),
+        getValueHash(record));
+  }
+
   static boolean hasWriterTime(long record) {
     return getTimeField(record) != 0 && WriterTimes.hasDelay(getTrailer(getInt(record), record));
   }

@@ -4,6 +4,7 @@ import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.agrona.UnsafeApi;
 
 /**
  * The index of one partition, by extendible hashing: a directory maps the top {@code depth} bits of
@@ -128,10 +129,17 @@ final class PartitionIndex {
           prefetchHeaders(subTable, slots, index, Math.min(index + FastPath.KEY_COUNT, count));
         }
         long address = Entries.getAddress(subTable.getEntry(slots[index]));
-        ByteBuffer buffer = allocator.getBuffer(address);
-        int offset = SlabAllocator.getOffset(address);
-        byteCount += Records.getSize(buffer, offset);
-        digest ^= RecordTable.computeDigest(subTable.getKeyHash(slots[index]), buffer, offset);
+        long keyHash = subTable.getKeyHash(slots[index]);
+        if (allocator.isOffHeap()) { // Each buffer object would be another cache miss.
+          long record = allocator.getNativeAddress(address);
+          byteCount += Records.decodeSize(UnsafeApi.getInt(record));
+          digest ^= NativeRecords.computeDigest(keyHash, record);
+        } else {
+          ByteBuffer buffer = allocator.getBuffer(address);
+          int offset = SlabAllocator.getOffset(address);
+          byteCount += Records.getSize(buffer, offset);
+          digest ^= RecordTable.computeDigest(keyHash, buffer, offset);
+        }
       }
       subTable.setTotals(byteCount, digest);
     }
@@ -187,20 +195,17 @@ final class PartitionIndex {
     allocator.free(subTable.getAddress());
   }
 
-  /** Loads the record headers of {@code slots[start, end)}, and their buffer objects. */
+  /** Loads the record headers of {@code slots[start, end)}, which can span two cache lines. */
   private void prefetchHeaders(SubTable subTable, int[] slots, int start, int end) {
     if (allocator.isOffHeap()) {
-      var prefetcher = new Prefetcher(end - start);
+      long[] addresses = new long[2 * (end - start)];
       for (int index = start; index < end; index++) {
         long address = Entries.getAddress(subTable.getEntry(slots[index]));
-        prefetcher.setLine(index - start, allocator.getNativeAddress(address));
+        long record = allocator.getNativeAddress(address);
+        addresses[2 * (index - start)] = record;
+        addresses[2 * (index - start) + 1] = record + Records.RECEIVE_TIME_OFFSET;
       }
-      prefetcher.loadLines(end - start);
-      int sum = 0;
-      for (int index = start; index < end; index++) {
-        sum += allocator.getBuffer(Entries.getAddress(subTable.getEntry(slots[index]))).limit();
-      }
-      Prefetcher.consume(sum);
+      Prefetcher.loadLines(addresses, addresses.length);
     }
   }
 

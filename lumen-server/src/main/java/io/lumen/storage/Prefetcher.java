@@ -26,6 +26,8 @@ final class Prefetcher {
   /** A line that is never written. It stands for absent memory, which saves a loop a branch. */
   static final long ZERO_LINE_ADDRESS = Arena.global().allocate(CACHE_LINE_BYTES).address();
 
+  private static final float RARE_SUM = 0.7f;
+
   private final long[] addresses;
 
   /** Storing the sum keeps the compiler from removing the loads. */
@@ -42,12 +44,19 @@ final class Prefetcher {
     for (long address = firstAddress; address <= lastAddress; address += CACHE_LINE_BYTES) {
       sum += getFloat(address);
     }
-    sink = sum;
+    consumeSum(sum);
   }
 
   /** Keeps the compiler from removing the caller's loads that {@code sum} depends on. */
   static void consume(int sum) {
-    sink = sum;
+    consumeSum(sum);
+  }
+
+  /** A store on every call would move the field's cache line between the threads' cores. */
+  private static void consumeSum(float sum) {
+    if (sum == RARE_SUM) {
+      sink = sum;
+    }
   }
 
   void setLine(int index, long address) {
@@ -69,7 +78,7 @@ final class Prefetcher {
     for (int index = 0; index < count; index++) {
       sum += getFloat(addresses[index]);
     }
-    sink = sum;
+    consumeSum(sum);
   }
 
   /** Loads the ranges with an index below {@code count}. */
@@ -83,7 +92,7 @@ final class Prefetcher {
     for (int index = 0; index < count; index++) {
       sum += loadRange(ranges[index]);
     }
-    sink = sum;
+    consumeSum(sum);
   }
 
   private static float loadRange(long range) {

@@ -1,5 +1,6 @@
 package io.lumen.storage;
 
+import io.lumen.network.WorkerThreads;
 import java.nio.ByteBuffer;
 import java.util.SortedMap;
 
@@ -24,4 +25,9 @@ public interface ReadableDisk {
 
   /** Fills the remaining bytes of {@code target} from the device. */
   void read(String fileName, long offset, ByteBuffer target);
+
+  /** Returns the threads that may call {@link #read} ahead of a replay. */
+  default WorkerThreads getReadThreads() {
+    return WorkerThreads.NONE;
+  }
 }

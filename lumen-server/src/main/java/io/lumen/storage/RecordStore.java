@@ -86,9 +86,9 @@ public final class RecordStore implements AutoCloseable {
     LogRecovery recovery;
     allocator.setBlocking(true);
     try (RecordLoader loader =
-        workers.getWorkerCount() == 0
+        workers.getWorkerCount() == 0 || !allocator.isOffHeap()
             ? new SerialLoader(_ -> true, compactor::compactNearlyFullTable)
-            : new ParallelLoader(workers, allocator, compactor::compactNearlyFullTable)) {
+            : new ParallelLoader(workers, allocator, compactor, plannedConfig.pageBytes())) {
       var tableLoader = new TableLoader(table, tables, allocator, metadata, loader);
       recovery = new LogRecovery(disk, plannedConfig, tableLoader::applyCommit);
       directory =

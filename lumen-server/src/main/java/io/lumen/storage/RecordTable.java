@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,6 +180,11 @@ final class RecordTable {
   /** Returns the sub-table of a position whose partition has records. */
   SubTable getSubTable(long position) {
     return getIndex(Positions.getPartition(position)).getSubTable(position);
+  }
+
+  /** See {@link PartitionSummaries#getSlots}. */
+  long getSlots(int partition, long keyHash) {
+    return summaries.getSlots(partition, keyHash);
   }
 
   ByteBuffer getBuffer(long entry) {
@@ -356,6 +362,36 @@ final class RecordTable {
     }
   }
 
+  /** Adds staged record {@code i} in the empty {@code slot} at which its probe ends. */
+  void insertChunk(StagedRecords records, int i, SubTable subTable, int slot) {
+    int partition = records.getPartition(i);
+    long keyHash = records.getKeyHash(i);
+    int descriptor = records.getDescriptor(i);
+    getIndex(partition).insert(subTable, slot, keyHash, records.getEntry(i));
+    recordCount++;
+    int readingChange = Records.decodeTombstone(descriptor) ? 0 : 1;
+    int size = Records.decodeSize(descriptor);
+    updateTotals(partition, subTable, keyHash, records.getDigest(i), readingChange, size, 0);
+  }
+
+  /** Puts staged record {@code i} in its key's {@code slot}. The caller frees the old chunk. */
+  void replaceChunk(StagedRecords records, int i, SubTable subTable, int slot) {
+    long stored = allocator.getNativeAddress(Entries.getAddress(subTable.getEntry(slot)));
+    int storedDescriptor = UnsafeApi.getInt(stored);
+    int descriptor = records.getDescriptor(i);
+    long keyHash = records.getKeyHash(i);
+    subTable.setEntry(slot, records.getEntry(i));
+    updateTotals(
+        records.getPartition(i),
+        subTable,
+        keyHash,
+        records.getDigest(i) ^ NativeRecords.computeDigest(keyHash, stored),
+        Boolean.compare(
+            Records.decodeTombstone(storedDescriptor), Records.decodeTombstone(descriptor)),
+        Records.decodeSize(descriptor),
+        Records.decodeSize(storedDescriptor));
+  }
+
   private SubTable getOrCreateSubTable(RecordBatch batch, int i) {
     return getOrCreateIndex(batch.getPartition(i), 1)
         .getSubTable(Positions.compute(0, batch.getKeyHash(i)));
@@ -394,6 +430,19 @@ final class RecordTable {
     if (receiveTime != KEEP_RECEIVE_TIME) {
       Records.stampArrival(getBuffer(address), getOffset(address), receiveTime);
     }
+    updateTotals(partition, subTable, keyHash, digestChange, readingChange, size, oldSize);
+  }
+
+  /** Accounts for a stored record of {@code size} that has replaced one of {@code oldSize}. */
+  private void updateTotals(
+      int partition,
+      SubTable subTable,
+      long keyHash,
+      long digestChange,
+      int readingChange,
+      int size,
+      int oldSize) {
+    PartitionIndex index = getIndex(partition);
     summaries.changeDigest(partition, keyHash, digestChange);
     index.addReadings(keyHash, readingChange);
     index.addRecordBytes(subTable, size - oldSize);

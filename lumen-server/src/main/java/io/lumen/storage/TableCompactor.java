@@ -53,6 +53,17 @@ final class TableCompactor {
     }
   }
 
+  /** Returns whether a nearly full table has too many free chunks. */
+  boolean isCompactionDue() {
+    long freeBytes = allocator.getMemoryBytes() - allocator.getAllocatedBytes();
+    return isNearlyFull() && freeBytes > memoryLimitBytes * MAX_FREE_FRACTION;
+  }
+
+  /** Returns the size of the free chunks that {@link #compactReplayedTable} always tolerates. */
+  long getMaxReplayedFreeBytes() {
+    return (long) (memoryLimitBytes * MAX_REPLAYED_FREE_FRACTION);
+  }
+
   /** Runs whole sweeps, if a replay could otherwise exceed the memory limit. */
   void compactNearlyFullTable() {
     if (isNearlyFull()) {
