@@ -254,13 +254,7 @@ public final class AdminClient implements AutoCloseable {
                           Outcome.UNAVAILABLE, address + ": " + link.getFailureReason()));
                 }
               });
-          Runnable expiry =
-              () -> {
-                if (!result.isDone()) {
-                  link.close("no reply within " + options.timeout().toMillis() + " ms");
-                }
-              };
-          eventLoop.getScheduler().schedule(options.timeout().toNanos(), expiry);
+          link.closeAfterStepTimeout(options.timeout().toNanos(), result::isDone);
           return result;
         });
   }

@@ -28,12 +28,15 @@ final class LifeCycleCalls {
     long startNanos = System.nanoTime();
     return translateRefusal(
             submitter.submitQuery(
-                router ->
-                    router
-                        .getLifeCycle()
-                        .deleteCurrent(key)
-                        .thenApply(deletion -> checkNotRefused(deletion, router))
-                        .thenCompose(deletion -> reportIfAbsent(submitter, router, key, deletion))))
+                router -> {
+                  long routerStartNanos = router.getEnvironment().scheduler().getNanos();
+                  return router
+                      .getLifeCycle()
+                      .deleteCurrent(key)
+                      .thenApply(deletion -> checkNotRefused(deletion, router))
+                      .thenCompose(
+                          deletion -> reportIfAbsent(router, key, deletion, routerStartNanos));
+                }))
         .exceptionallyCompose(
             failure ->
                 LumenException.unwrap(failure) instanceof LumenException e
@@ -49,13 +52,13 @@ final class LifeCycleCalls {
 
   /** Without a write, no node would check the role or log the delete. */
   private static CompletableFuture<Deletion> reportIfAbsent(
-      RequestSubmitter submitter, Router router, byte[] key, Deletion deletion) {
+      Router router, byte[] key, Deletion deletion, long startNanos) {
     if (deletion.version().sequence() != Records.ABSENT) {
       return CompletableFuture.completedFuture(deletion);
     }
     return router
         .getLifeCycle()
-        .reportAbsentDelete(key)
+        .reportAbsentDelete(key, startNanos)
         .thenApply(
             refusalReason -> {
               if (refusalReason != null) {

@@ -1,7 +1,5 @@
 package io.lumen.feed;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.lumen.client.LumenException;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
@@ -23,8 +21,6 @@ import java.util.concurrent.CompletableFuture;
  * every partition. The other homes learn of it by repair, as of any delete.
  */
 public final class ErasureRequest {
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
-
   private final Ring ring;
   private final Set<Long> acknowledgedDiskIds = new HashSet<>();
   private final CompletableFuture<Void> result = new CompletableFuture<>();
@@ -45,7 +41,7 @@ public final class ErasureRequest {
         .getEnvironment()
         .scheduler()
         .schedule(
-            TIMEOUT_NANOS,
+            router.getTimeoutNanos(),
             () -> request.result.completeExceptionally(new LumenException(Outcome.TIMEOUT)));
     return request.result;
   }

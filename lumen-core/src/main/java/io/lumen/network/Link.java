@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -121,10 +122,28 @@ public final class Link {
           handler.onReply(link, reply);
           close("done");
         });
-    scheduler.schedule(
-        timeoutNanos,
-        () ->
-            close("no reply within %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos))));
+    closeAfterStepTimeout(timeoutNanos, () -> false);
+  }
+
+  /**
+   * Unless {@code isDone} by then, closes the link once one step has taken {@code timeoutNanos}
+   * from now on: opening the connection, the handshake, or what follows.
+   */
+  public void closeAfterStepTimeout(long timeoutNanos, BooleanSupplier isDone) {
+    scheduler.schedule(timeoutNanos, () -> checkStepTimeout(timeoutNanos, isDone));
+  }
+
+  private void checkStepTimeout(long timeoutNanos, BooleanSupplier isDone) {
+    if (session == null || isDone.getAsBoolean()) {
+      return;
+    }
+    long stepStartNanos = isEstablished() ? establishedNanos : session.getStepStartNanos();
+    long remainingNanos = stepStartNanos + timeoutNanos - scheduler.getNanos();
+    if (remainingNanos > 0) {
+      scheduler.schedule(remainingNanos, () -> checkStepTimeout(timeoutNanos, isDone));
+    } else {
+      close("no reply within %d ms".formatted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
+    }
   }
 
   public long getDiskId() {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.client.Location;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
+import io.lumen.network.Link;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyVersion;
@@ -24,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks each home of one key what it holds, with no quorum and no write-back. */
 final class Locator {
+  /** A home is unreachable after this time, unless its reply may be in transit. */
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
+
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
   private final RouterEnvironment environment;
@@ -65,10 +68,18 @@ final class Locator {
     return result;
   }
 
-  /** Returns the versions that the homes report within {@code timeoutNanos}. It never fails. */
+  /**
+   * Returns the versions that the homes report within {@code timeoutNanos} and a round trip. It
+   * never fails.
+   */
   CompletableFuture<List<KeyVersion>> inspectVersions(long timeoutNanos) {
     CompletableFuture<Boolean> finished = start().handle((locations, failure) -> true);
-    environment.scheduler().schedule(timeoutNanos, () -> finished.complete(false));
+    long roundTripNanos =
+        environment.links().findResponsiveLinks().stream()
+            .mapToLong(Link::getMinRoundTripNanos)
+            .min()
+            .orElse(0);
+    environment.scheduler().schedule(timeoutNanos + roundTripNanos, () -> finished.complete(false));
     return finished.thenApplyAsync(
         unused -> List.copyOf(reportedVersions), environment.scheduler()::execute);
   }
@@ -82,13 +93,30 @@ final class Locator {
             FrameType.INSPECT,
             key,
             (link, reply) -> location.complete(toLocation(home, reply)));
+    scheduleTimeout(home, location);
+    return location;
+  }
+
+  private void scheduleTimeout(Member home, CompletableFuture<Location> location) {
     long remainingNanos = deadlineNanos - environment.scheduler().getNanos();
     environment
         .scheduler()
         .schedule(
             Math.min(TIMEOUT_NANOS, Math.max(0, remainingNanos)),
-            () -> location.complete(toLocation(home, null)));
-    return location;
+            () -> {
+              if (!location.isDone() && remainingNanos > TIMEOUT_NANOS && mayReply(home)) {
+                scheduleTimeout(home, location);
+              } else {
+                location.complete(toLocation(home, null));
+              }
+            });
+  }
+
+  private boolean mayReply(Member home) {
+    Link link = environment.links().getLink(home.diskId());
+    long nowNanos = environment.scheduler().getNanos();
+    return link.isReceiving(nowNanos)
+        || (link.isOpening(nowNanos) && !environment.directory().isSuspected(home.diskId()));
   }
 
   private Location toLocation(Member home, @Nullable Frame reply) {

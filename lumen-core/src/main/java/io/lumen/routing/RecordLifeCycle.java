@@ -180,9 +180,10 @@ public final class RecordLifeCycle {
   /**
    * Tells the homes that a client's {@link #deleteCurrent} has found no sequence, so that they
    * check its role and log the delete as they would with a write. The future has the reason for a
-   * refusal, or null. It fails with {@link LumenException} if no home answers.
+   * refusal, or null. It fails with {@link LumenException} if no home answers by the deadline of
+   * the delete, which began at {@code startNanos}.
    */
-  public CompletableFuture<@Nullable String> reportAbsentDelete(byte[] key) {
+  public CompletableFuture<@Nullable String> reportAbsentDelete(byte[] key, long startNanos) {
     var refusalReason = new CompletableFuture<@Nullable String>();
     Ring ring = Objects.requireNonNull(environment.directory().getRing());
     for (Member home : ring.getReplicaSet(Partitions.compute(key)).homes()) {
@@ -199,7 +200,7 @@ public final class RecordLifeCycle {
               });
     }
     scheduler.schedule(
-        timeoutNanos,
+        Math.max(0, startNanos + timeoutNanos - scheduler.getNanos()),
         () -> refusalReason.completeExceptionally(new LumenException(Outcome.TIMEOUT)));
     return refusalReason;
   }

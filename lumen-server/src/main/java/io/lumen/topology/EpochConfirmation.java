@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * An isolated node may hold an outdated ring, so only replies after the request count.
  */
 final class EpochConfirmation {
+  /** The operator then learns what it waits for, unless a pending reply may be in transit. */
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
   private final Call call;
   private final int epoch;
   private final List<Member> acceptors;
   private final Set<Long> confirmedDiskIds = new HashSet<>();
+  private final Set<Long> pendingDiskIds = new HashSet<>();
   private boolean hasReplied;
 
   EpochConfirmation(Call call, int epoch, List<Member> acceptors) {
@@ -32,13 +34,9 @@ final class EpochConfirmation {
   }
 
   void sendRequests(NodeContext context, PeerLinks links) {
-    context.scheduler.schedule(
-        TIMEOUT_NANOS,
-        () ->
-            replyOnce(
-                "waiting for a majority of the %d members to confirm that epoch %d is the latest; the seed may be cut off"
-                    .formatted(acceptors.size(), epoch)));
+    context.scheduler.schedule(TIMEOUT_NANOS, () -> replyIfSilent(context, links));
     for (Member acceptor : acceptors) {
+      pendingDiskIds.add(acceptor.diskId());
       links.call(
           acceptor.diskId(),
           FrameType.GET_READINESS,
@@ -47,7 +45,20 @@ final class EpochConfirmation {
     }
   }
 
+  private void replyIfSilent(NodeContext context, PeerLinks links) {
+    long nowNanos = context.scheduler.getNanos();
+    if (!hasReplied
+        && pendingDiskIds.stream().anyMatch(it -> links.getLink(it).isReceiving(nowNanos))) {
+      context.scheduler.schedule(TIMEOUT_NANOS, () -> replyIfSilent(context, links));
+    } else {
+      replyOnce(
+          "waiting for a majority of the %d members to confirm that epoch %d is the latest; the seed may be cut off"
+              .formatted(acceptors.size(), epoch));
+    }
+  }
+
   private void handleReply(Member acceptor, @Nullable Frame reply) {
+    pendingDiskIds.remove(acceptor.diskId());
     if (reply == null || hasReplied) {
       return;
     }

@@ -82,6 +82,29 @@ class QueryDeadlineTest extends RawRecordFixture {
     assertThat(cluster.join(startQuery(isCount))).isNotInstanceOf(Outcome.class);
   }
 
+  @Test
+  void reportOfAnAbsentDeleteKeepsTheDeadlineOfTheDelete() {
+    startWithTimeout(5);
+    cluster.getNodes().forEach(node -> node.getProcess().pause());
+    long startNanos = cluster.getSimulation().getNanos();
+
+    Object result =
+        callRouter(
+            () -> {
+              long deleteNanos =
+                  client.router().getEnvironment().scheduler().getNanos() - SECONDS.toNanos(4);
+              return client
+                  .router()
+                  .getLifeCycle()
+                  .reportAbsentDelete(new byte[1], deleteNanos)
+                  .handle(QueryDeadlineTest::selectResultOrOutcome);
+            });
+
+    assertThat(result).isEqualTo(Outcome.TIMEOUT);
+    assertThat(cluster.getSimulation().getNanos() - startNanos)
+        .isLessThan(MILLISECONDS.toNanos(1100));
+  }
+
   /** 100 counts of different patterns start within 1 s. */
   @Test
   void concurrentCountsSucceed() {
