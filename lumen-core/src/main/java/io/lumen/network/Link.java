@@ -92,6 +92,8 @@ public final class Link {
   private long lastReceiveNanos;
   private long receivedRequestCount;
   private long sendIntervalNanos;
+  private long packetNanos;
+  private boolean isBusiestHome;
   private long keepaliveNanos;
 
   public Link(Scheduler scheduler, Network network, LinkOwner owner, long diskId) {
@@ -176,6 +178,16 @@ public final class Link {
    */
   public long getSendIntervalNanos() {
     return isEstablished() ? sendIntervalNanos : 0;
+  }
+
+  /** Returns the node's load as of its last reply; see {@link Frame#encodeLoad}. */
+  public long getPacketNanos() {
+    return packetNanos;
+  }
+
+  /** Returns the send interval if the node's co-replicas would grant a far shorter one, or 0. */
+  public long getAvoidableIntervalNanos() {
+    return isBusiestHome ? getSendIntervalNanos() : 0;
   }
 
   /** Returns how many clients the node last reported, or 0 unless established or from 0.3.0. */
@@ -601,6 +613,8 @@ public final class Link {
 
   private void recordReply(RemoteRun run, Frame reply) {
     sendIntervalNanos = reply.getSendIntervalNanos();
+    packetNanos = reply.getPacketNanos();
+    isBusiestHome = reply.isBusiestHome();
     remoteRun = run;
     lastReceiveNanos = scheduler.getNanos();
   }

@@ -25,7 +25,8 @@ import java.nio.ByteOrder;
  *
  * @param epoch the epoch of the sender's ring, or 0 if it has none
  * @param requiredEpoch the epoch at which the request's partitions last changed homes; in a reply,
- *     the microseconds that the sender should leave between its packets
+ *     the microseconds that the sender should leave between its packets, in the low 20 bits, and
+ *     from feature level 5 on the node's load; see {@link #encodeLoad}
  * @param durableCommit the sender's last fsynced commit number, or 0 from a client
  * @param allowance in a request, the milliseconds until its deadline; in a reply, the KiB of
  *     requests of its request's {@link TrafficClass} that may be unanswered on the connection.
@@ -55,6 +56,9 @@ public record Frame(
   private static final long REQUEST_ID_MASK = (1L << REQUEST_ID_BITS) - 1;
   private static final int MAX_ALLOWANCE = 0xFFFF;
   private static final int CREDIT_UNIT_BYTES = 1 << 10;
+  private static final int SEND_INTERVAL_BITS = 20;
+  private static final int MAX_PACKET_TIME_UNITS = 0x7FF;
+  private static final long PACKET_TIME_UNIT_NANOS = MICROSECONDS.toNanos(25);
   private static final FrameType[] TYPES = FrameType.values();
   private static final Status[] STATUSES = Status.values();
 
@@ -90,6 +94,17 @@ public record Frame(
     return (int) NANOSECONDS.toMicros(intervalNanos);
   }
 
+  /**
+   * Returns the bits of a reply's {@code requiredEpoch} above the send interval.
+   *
+   * @param packetNanos what each further sender adds to the node's send interval
+   * @param isBusiestHome whether its co-replicas have far more spare CPU
+   */
+  public static int encodeLoad(long packetNanos, boolean isBusiestHome) {
+    int unitCount = (int) Math.min(packetNanos / PACKET_TIME_UNIT_NANOS, MAX_PACKET_TIME_UNITS);
+    return unitCount << SEND_INTERVAL_BITS | (isBusiestHome ? Integer.MIN_VALUE : 0);
+  }
+
   private static int toAllowance(long value) {
     return (int) Math.max(1, Math.min(value, MAX_ALLOWANCE));
   }
@@ -106,7 +121,17 @@ public record Frame(
 
   /** Returns the send interval that this reply grants. */
   public long getSendIntervalNanos() {
-    return MICROSECONDS.toNanos(requiredEpoch);
+    return MICROSECONDS.toNanos(requiredEpoch & ((1 << SEND_INTERVAL_BITS) - 1));
+  }
+
+  /** See {@link #encodeLoad}. */
+  public long getPacketNanos() {
+    return PACKET_TIME_UNIT_NANOS * (requiredEpoch >> SEND_INTERVAL_BITS & MAX_PACKET_TIME_UNITS);
+  }
+
+  /** See {@link #encodeLoad}. */
+  public boolean isBusiestHome() {
+    return requiredEpoch < 0;
   }
 
   /** Returns the size of the frame whose header is at {@code offset}, header included. */

@@ -3,6 +3,7 @@ package io.lumen.quorum;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.network.DecayingSum;
 import io.lumen.network.Link;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Hello;
@@ -37,6 +38,12 @@ public final class PeerState {
   /** A home that owes a reply and sends nothing for this long is unavailable. */
   static final long UNRESPONSIVE_NANOS = SECONDS.toNanos(2);
 
+  /** The time constant with which a sender forgets that a home was late, and so returns to it. */
+  private static final long LATENESS_MEMORY_NANOS = SECONDS.toNanos(5);
+
+  /** A shorter send interval is worth no other route. */
+  private static final long TOLERATED_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
   Link link;
   Capacity capacity = Capacity.ANY_RECORD;
 
@@ -59,12 +66,16 @@ public final class PeerState {
   private long lastReplyNanos;
   private long lastAvailableNanos;
   private long avoidanceEndNanos;
+  private final DecayingSum latenessNanos;
+  private long lastLateNanos;
 
   PeerState(Link link, long nowNanos) {
     this.link = link;
     probeNanos = nowNanos - PROBE_INTERVAL_NANOS;
     lastAvailableNanos = nowNanos;
     avoidanceEndNanos = nowNanos;
+    latenessNanos = new DecayingSum(nowNanos);
+    lastLateNanos = nowNanos;
   }
 
   public Link getLink() {
@@ -108,6 +119,31 @@ public final class PeerState {
         Math.max(
             link.getOldestRequestAgeNanos(trafficClass, nowNanos),
             link.getOldestRequestAgeNanos(TrafficClass.REPLICA_WRITE, nowNanos)));
+  }
+
+  /**
+   * Returns whether it is late now, and adds that time to its lateness. It is late while it has
+   * owed a reply for over {@code lateNanos}, and during a send interval that its co-replicas would
+   * not impose: pacing keeps the replies of a CPU-bound home prompt.
+   */
+  public boolean checkLateness(TrafficClass trafficClass, long lateNanos, long nowNanos) {
+    long excessNanos = link.getOldestRequestAgeNanos(trafficClass, nowNanos) - lateNanos;
+    long intervalNanos = link.getAvoidableIntervalNanos();
+    if (nowNanos - link.getLastReceiveNanos() < intervalNanos) {
+      excessNanos = Math.max(excessNanos, intervalNanos - TOLERATED_INTERVAL_NANOS);
+    }
+    if (excessNanos <= 0) {
+      return false;
+    }
+    long addedNanos = Math.min(excessNanos, nowNanos - lastLateNanos);
+    latenessNanos.addAndGet(addedNanos, nowNanos, LATENESS_MEMORY_NANOS);
+    lastLateNanos = nowNanos;
+    return true;
+  }
+
+  /** Returns for how long it has recently been late. */
+  public long getLatenessNanos(long nowNanos) {
+    return latenessNanos.addAndGet(0, nowNanos, LATENESS_MEMORY_NANOS);
   }
 
   /** Makes the other homes preferable for at least {@code durationNanos}. */

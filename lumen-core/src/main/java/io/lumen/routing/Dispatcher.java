@@ -14,7 +14,9 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,7 @@ final class Dispatcher {
             environment.isNode());
     rackOffset = environment.random().nextInt(Ring.RACK_COUNT);
     relays = new Relays(environment, config);
+    Map<OperationKind, LatencyEstimator> latencies = new EnumMap<>(OperationKind.class);
     queueEnvironment =
         new QueueEnvironment(
             scheduler,
@@ -74,6 +77,7 @@ final class Dispatcher {
             environment.metrics(),
             config,
             new ResendBudget(lastFlushNanos),
+            kind -> latencies.computeIfAbsent(kind, unused -> new LatencyEstimator(lastFlushNanos)),
             index -> relays.tryBypass(index, scheduler.getNanos()),
             () -> mayCoordinate(config),
             new Backlog(config.maxPendingBytes(), config.timeoutNanos(), lastFlushNanos),

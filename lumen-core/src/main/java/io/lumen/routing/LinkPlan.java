@@ -14,8 +14,8 @@ import java.util.Objects;
  * of them, the first home. See journal/decisions/link-plan.md.
  *
  * <p>A handshake costs a node as much CPU as a thousand records. So the senders of a node with many
- * clients open their further links one after another, and only while it has spare CPU, or once it
- * is late for longer than its shortage of CPU explains.
+ * clients open their further links one after another, and only while it or its co-replicas have
+ * spare CPU, or once it is late for longer than its shortage of CPU explains.
  */
 final class LinkPlan {
   /** Standby links open over this time, so that they do not delay the first requests. */
@@ -28,6 +28,9 @@ final class LinkPlan {
 
   /** Ten times the cost of a client's two cold handshakes. */
   private static final long MAX_DEFERRAL_NANOS_PER_CLIENT = MILLISECONDS.toNanos(50);
+
+  /** The clients of one slow home leave it in turn, so that they can see its co-replicas fill. */
+  private static final long DEPARTURE_NANOS_PER_CLIENT = MILLISECONDS.toNanos(10);
 
   /** A home that is silent for this many of its send intervals has stalled. */
   private static final int SILENCE_PER_SEND_INTERVAL = 4;
@@ -56,11 +59,14 @@ final class LinkPlan {
   private Phase phase;
   private long lastPacedNanos;
 
+  /** When the first home last had spare CPU, or co-replicas with as little. */
+  private long lastBalancedNanos;
+
   /** The first and the last of the consecutive calls of {@link #requestAllHomes}. */
   private long firstRequestNanos;
 
   private long lastRequestNanos;
-  private boolean isRequestUrgent;
+  private long urgentRequestNanos;
 
   LinkPlan(
       HomeGroup homes,
@@ -75,7 +81,9 @@ final class LinkPlan {
     links = environment.links();
     startNanos = environment.scheduler().getNanos();
     lastPacedNanos = startNanos;
+    lastBalancedNanos = startNanos;
     lastRequestNanos = startNanos - Backlog.RECENT_NANOS;
+    urgentRequestNanos = lastRequestNanos;
     fraction = environment.random().nextDouble();
     standbyDelayNanos =
         MIN_STANDBY_DELAY_NANOS + (long) (fraction * STANDBY_DELAY_NANOS_PER_MEMBER * memberCount);
@@ -111,6 +119,9 @@ final class LinkPlan {
       return true;
     }
     lastPacedNanos = first.getLink().isPaced() ? nowNanos : lastPacedNanos;
+    if (!first.getLink().isPaced() || first.getLink().getAvoidableIntervalNanos() == 0) {
+      lastBalancedNanos = nowNanos;
+    }
     if (nowNanos - lastPacedNanos < getDeferralNanos()) {
       // The pool's periodic check may send it too late to keep a busy home available.
       first.getLink().sendKeepaliveIfDue(nowNanos);
@@ -139,11 +150,14 @@ final class LinkPlan {
     Link link = getFirstHome().getLink();
     long intervalNanos = link.getSendIntervalNanos();
     double delayNanos = (1 + fraction) * REQUEST_DELAY_PER_SEND_INTERVAL * (double) intervalNanos;
-    return isRequested(nowNanos)
-        && nowNanos - startNanos >= MIN_STANDBY_DELAY_NANOS
-        && (isRequestUrgent
-            || link.getSilenceNanos(nowNanos) >= SILENCE_PER_SEND_INTERVAL * intervalNanos
-            || (double) (nowNanos - firstRequestNanos) >= delayNanos);
+    double departureNanos = fraction * link.getClientCount() * DEPARTURE_NANOS_PER_CLIENT;
+    boolean isOnlySlowHome = (double) (nowNanos - lastBalancedNanos) > departureNanos;
+    boolean isRequestDue =
+        isRequested(nowNanos)
+            && (nowNanos - urgentRequestNanos < Backlog.RECENT_NANOS
+                || link.getSilenceNanos(nowNanos) >= SILENCE_PER_SEND_INTERVAL * intervalNanos
+                || (double) (nowNanos - firstRequestNanos) >= delayNanos);
+    return nowNanos - startNanos >= MIN_STANDBY_DELAY_NANOS && (isOnlySlowHome || isRequestDue);
   }
 
   private boolean isRequested(long nowNanos) {
@@ -173,7 +187,7 @@ final class LinkPlan {
    * the other replica sets flow, so that their nodes are not all short of CPU.
    */
   void requestAllHomes(boolean isOnlyLateSet, long nowNanos) {
-    isRequestUrgent = isOnlyLateSet;
+    urgentRequestNanos = isOnlyLateSet ? nowNanos : urgentRequestNanos;
     firstRequestNanos = isRequested(nowNanos) ? firstRequestNanos : nowNanos;
     lastRequestNanos = nowNanos;
   }

@@ -51,6 +51,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
   private final Backlog backlog;
   private final QueueEnvironment environment;
   private final LatencyEstimator latencies;
+  private final LatencyEstimator usualLatencies;
   private final UnsentBatches unsent;
   private final ArrayDeque<Operation> startedOperations = new ArrayDeque<>();
   private final DecayingSum answeredBytes;
@@ -95,6 +96,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     unsent = new UnsentBatches(kind, destination, this);
     lastProcessNanos = environment.scheduler().getNanos();
     latencies = new LatencyEstimator(lastProcessNanos);
+    usualLatencies = environment.usualLatencies().apply(kind);
     answeredBytes = new DecayingSum(lastProcessNanos);
     budget = environment.budget().new Account(lastProcessNanos);
     lastSendNanos = lastProcessNanos - environment.config().timeoutNanos();
@@ -153,6 +155,14 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
    */
   long getSendIntervalNanos() {
     long intervalNanos = state.getSendIntervalNanos(lastRoute);
+    if (intervalNanos > 0 && lastRoute instanceof Route.Forwarded && !unsent.isEmpty()) {
+      // A home that the queue has just left must not delay the first batch for another.
+      Route route = createPolicy(unsent.getFirst(), false, lastProcessNanos).selectRoute();
+      intervalNanos =
+          route.isNone()
+              ? intervalNanos
+              : Math.min(intervalNanos, state.getSendIntervalNanos(route));
+    }
     if (oldestWaitNanos <= UNPACED_LATENCY_NANOS) {
       return intervalNanos;
     }
@@ -176,6 +186,7 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     if (hasStandingQueue()) {
       state.recordSaturation(nowNanos);
     }
+    checkLateHomes(nowNanos);
     for (int remaining = startedOperations.size(); remaining > 0; remaining--) {
       Operation operation = startedOperations.remove();
       if (!operation.isDone()) {
@@ -191,6 +202,24 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
       sendBatches(nowNanos);
     }
     return !startedOperations.isEmpty() || !unsent.isEmpty();
+  }
+
+  /**
+   * Lets {@link RoutePolicy} compare the homes. The limit follows the latency of all replica sets,
+   * because that of this queue adapts to a home that is steadily slow.
+   */
+  private void checkLateHomes(long nowNanos) {
+    if (kind == OperationKind.LISTING || lastRoute.isNone()) {
+      return;
+    }
+    boolean isDirect = lastRoute.isDirect();
+    long lateNanos = Math.max(usualLatencies.getHedgeDelayNanos(isDirect), getMinLateNanos());
+    for (int index = 0; index < homes.getHomeCount(); index++) {
+      if (homes.getPeer(index).checkLateness(kind.getTrafficClass(isDirect), lateNanos, nowNanos)
+          && latencies.hasConverged(lastRoute)) {
+        state.linkPlan.requestAllHomes(false, nowNanos);
+      }
+    }
   }
 
   /** Hands all operations back, in order, because the homes have changed. */
@@ -565,8 +594,9 @@ final class OperationQueue implements Operation.Listener, Backlog.Queue {
     answeredSendNanos += Math.max(0, attempt.sendNanos - answeredSendNanos);
     answeredBytes.addAndGet(attempt.byteCount, nowNanos, Backlog.RECENT_NANOS);
     environment.budget().recordSuccess(attempt.costBytes);
-    latencies.addSample(
-        attempt.route, attempt.sendNanos, attempt.getFirstReplyDelayNanos(nowNanos));
+    long latencyNanos = attempt.getFirstReplyDelayNanos(nowNanos);
+    latencies.addSample(attempt.route, attempt.sendNanos, latencyNanos);
+    usualLatencies.addSample(attempt.route, attempt.sendNanos, latencyNanos);
     expectsWriteBack = attempt.round instanceof ReadRound round && round.hasFoundStaleHome();
     if (kind.isWrite()) {
       // The token may have been replaced since a write was forbidden.

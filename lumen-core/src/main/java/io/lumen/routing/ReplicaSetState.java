@@ -62,6 +62,10 @@ final class ReplicaSetState {
       }
     }
     homes.refresh(nowNanos, linkPlan.updateNeededMask(isDirectPath, nowNanos));
+    if (linkPlan.hasOnlyFirstHome() && homes.getCandidateMask() == 0) {
+      // The first home has just become unavailable. No operation may fail before the next refresh.
+      homes.refresh(nowNanos, linkPlan.updateNeededMask(isDirectPath, nowNanos));
+    }
     isDirect = isDirectPath && linkPlan.allowsDirectPath();
     hasReachedHome = hasReachedHome || (homes.getVotingMask() & ReplicaSet.OLD_HOME_MASK) != 0;
   }

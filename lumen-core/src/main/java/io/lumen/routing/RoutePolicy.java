@@ -45,6 +45,9 @@ record RoutePolicy(
   /** Longer than the directory takes to learn of a node that has failed for everyone. */
   private static final long CUT_OFF_NANOS = SECONDS.toNanos(3);
 
+  /** A home is slow if its lateness exceeds twice that of another by this much. */
+  private static final long TOLERATED_LATENESS_NANOS = MILLISECONDS.toNanos(5);
+
   Route selectRoute() {
     boolean hasQuorum = homes.isQuorum(homes.getVotingMask());
     return switch (mode) {
@@ -152,12 +155,13 @@ record RoutePolicy(
 
   /**
    * Returns the home of the non-empty {@code homeMask} that is least late; among equals, the least
-   * avoided; among those, the first from the preferred one on.
+   * avoided; among those, the first from the preferred one on that is not slow.
    */
   private int selectBestHome(int homeMask, TrafficClass trafficClass) {
     int bestIndex = -1;
     long bestLagNanos = Long.MAX_VALUE;
     long bestAvoidanceNanos = Long.MAX_VALUE;
+    int slowMask = findSlowHomes(homeMask);
     for (int step = 0; step < homes.getHomeCount(); step++) {
       int index = (preferredIndex + step) % homes.getHomeCount();
       if ((homeMask & 1 << index) == 0) {
@@ -166,7 +170,8 @@ record RoutePolicy(
       PeerState peer = homes.getPeer(index);
       long lagNanos = peer.getLagNanos(trafficClass, nowNanos);
       lagNanos = lagNanos > lateNanos ? lagNanos : 0;
-      long avoidanceNanos = peer.getAvoidanceNanos(nowNanos);
+      // Any avoidance outweighs slowness, because a home that has refused a request would again.
+      long avoidanceNanos = Math.max(peer.getAvoidanceNanos(nowNanos), slowMask >> index & 1);
       if (lagNanos < bestLagNanos
           || (lagNanos == bestLagNanos && avoidanceNanos < bestAvoidanceNanos)) {
         bestIndex = index;
@@ -175,5 +180,16 @@ record RoutePolicy(
       }
     }
     return bestIndex;
+  }
+
+  /** Returns the homes that have recently been late for far longer than one of {@code homeMask}. */
+  private int findSlowHomes(int homeMask) {
+    long minNanos = Long.MAX_VALUE;
+    for (int mask = homeMask; mask != 0; mask &= mask - 1) {
+      PeerState peer = homes.getPeer(Integer.numberOfTrailingZeros(mask));
+      minNanos = Math.min(minNanos, peer.getLatenessNanos(nowNanos));
+    }
+    long limitNanos = 2 * minNanos + TOLERATED_LATENESS_NANOS;
+    return homes.findMask(peer -> peer.getLatenessNanos(nowNanos) > limitNanos);
   }
 }

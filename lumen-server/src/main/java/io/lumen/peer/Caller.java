@@ -7,6 +7,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import io.lumen.protocol.TrafficClass;
+import io.lumen.protocol.Versions;
 import java.nio.ByteBuffer;
 import java.util.Map;
 
@@ -116,8 +117,11 @@ public final class Caller {
     int intervalMicros =
         Frame.encodeSendInterval(
             Math.max(budgetNanos, context.committer.getSendIntervalNanos(this)));
-    var reply =
-        new Frame(type, status, requestId, epoch, intervalMicros, durableCommit, allowance, body);
+    int pacing =
+        context.currentRing.getFeatureLevel() < Versions.LEVEL_5
+            ? intervalMicros
+            : intervalMicros | context.credits.packetBudget.encodeLoad(links);
+    var reply = new Frame(type, status, requestId, epoch, pacing, durableCommit, allowance, body);
     audit.observeReply(reply);
     return reply;
   }

@@ -2,6 +2,9 @@ package io.lumen.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lumen.network.Link;
+import io.lumen.protocol.Frame;
+
 /**
  * Divides the packets that a node's event loop can afford equally among its senders, as a minimum
  * interval between the packets of each. A packet costs as much CPU as dozens of records, which
@@ -25,8 +28,12 @@ public final class PacketBudget {
 
   private static final double FALLING_SAMPLE_WEIGHT = 0.2;
 
+  /** A co-replica whose packets are this much cheaper has half of the pressure, or less. */
+  private static final int BUSIEST_HOME_RATIO = 4;
+
   final SenderCounter senders;
   private double nanosPerPacket;
+  private double previousNanosPerPacket;
 
   PacketBudget(long nowNanos) {
     senders = new SenderCounter(nowNanos);
@@ -46,7 +53,27 @@ public final class PacketBudget {
             (double) MAX_INTERVAL_NANOS,
             pressure * pressure * SATURATED_CPU_NANOS_PER_PACKET / Math.max(cpuShare, 0.02));
     double weight = targetNanos > nanosPerPacket ? RISING_SAMPLE_WEIGHT : FALLING_SAMPLE_WEIGHT;
+    previousNanosPerPacket = nanosPerPacket;
     nanosPerPacket += weight * (targetNanos - nanosPerPacket);
+  }
+
+  /**
+   * Returns {@link Frame#encodeLoad} for this node. A sender that has no link to the co-replicas
+   * cannot tell one slow node from three, and handshakes with three would only slow them further.
+   */
+  int encodeLoad(PeerLinks links) {
+    int idlerMajority = 0;
+    // The co-replicas take their samples at other times, so their reports are up to one older.
+    double lastingNanos = Math.min(nanosPerPacket, previousNanosPerPacket);
+    if (lastingNanos >= 1) {
+      for (long diskId : links.getCoReplicaDiskIds()) {
+        Link link = links.getLink(diskId);
+        if (link.isEstablished()) {
+          idlerMajority += BUSIEST_HOME_RATIO * link.getPacketNanos() < lastingNanos ? 1 : -1;
+        }
+      }
+    }
+    return Frame.encodeLoad((long) nanosPerPacket, idlerMajority > 0);
   }
 
   /** Returns the time in which each of the other senders may send one packet. */

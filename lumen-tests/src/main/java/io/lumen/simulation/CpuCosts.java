@@ -18,6 +18,9 @@ public final class CpuCosts {
   /** A pull reads a stored record and computes its fingerprint. */
   static final long SCANNED_RECORD_NANOS = 100;
 
+  /** A TLS handshake, at the node that accepts it: as much as a thousand replica writes. */
+  static final long HANDSHAKE_NANOS = 700_000;
+
   private CpuCosts() {}
 
   /** Returns the time to receive a request in a packet of its own, and to send a short reply. */

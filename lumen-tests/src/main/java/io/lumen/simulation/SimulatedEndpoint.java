@@ -38,9 +38,16 @@ public final class SimulatedEndpoint implements Network, DatagramSender, KernelP
   public void listen(Supplier<? extends ConnectionHandler> handlerFactory) {
     if (process.isAlive()) {
       host.acceptor =
-          initiator ->
-              new SimulatedConnection(simulation, network, thread, initiator.getLocalHost())
-                  .accept(initiator, handlerFactory);
+          initiator -> {
+            var connection =
+                new SimulatedConnection(simulation, network, thread, initiator.getLocalHost());
+            if (network.hasHandshakeCost()) {
+              scheduleIfAlive(
+                  thread.queueHandshake(), () -> connection.accept(initiator, handlerFactory));
+            } else {
+              connection.accept(initiator, handlerFactory);
+            }
+          };
     }
   }
 

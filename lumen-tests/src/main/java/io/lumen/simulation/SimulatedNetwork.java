@@ -36,6 +36,7 @@ public final class SimulatedNetwork {
   private NetworkConditions conditions = NetworkConditions.HEALTHY;
   private BiPredicate<Address, Address> datagramFilter = (_, _) -> false;
   private boolean isPartitionTcpOnly;
+  private boolean hasHandshakeCost;
   private int socketBufferBytes = 256 << 10;
   private @Nullable ByteBuffer receiveBuffer;
 
@@ -67,6 +68,15 @@ public final class SimulatedNetwork {
   public void setConditions(NetworkConditions newConditions) {
     conditions = newConditions;
     history.recordGlobalFaultEnd();
+  }
+
+  /** Charges the listening thread for each later connection, as a TLS handshake would. */
+  public void enableHandshakeCost() {
+    hasHandshakeCost = true;
+  }
+
+  boolean hasHandshakeCost() {
+    return hasHandshakeCost;
   }
 
   /** Sets the capacity of each connection's kernel buffers and of each datagram receive buffer. */

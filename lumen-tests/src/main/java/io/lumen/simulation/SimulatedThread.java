@@ -42,6 +42,7 @@ public final class SimulatedThread implements Scheduler {
   private long taskNanos;
 
   private long busyNanos;
+  private long handshakeEndNanos;
   private boolean isInTask;
 
   /** The virtual time at which the last pause or limit ended. */
@@ -183,6 +184,18 @@ public final class SimulatedThread implements Scheduler {
     if (isInTask) {
       taskNanos += (long) (coreNanos / cpuShare);
     }
+  }
+
+  /**
+   * Charges a handshake, and returns the time until it ends. A node runs them one at a time on a
+   * thread of their own, which takes at most half of a CPU share that both need.
+   */
+  long queueHandshake() {
+    long nowNanos = simulation.getNanos();
+    long waitNanos = Math.max(0, handshakeEndNanos - nowNanos);
+    schedule(waitNanos, () -> consumeCpu(CpuCosts.HANDSHAKE_NANOS));
+    handshakeEndNanos = nowNanos + waitNanos + (long) (2 * CpuCosts.HANDSHAKE_NANOS / cpuShare);
+    return handshakeEndNanos - nowNanos;
   }
 
   long getTaskNanos() {

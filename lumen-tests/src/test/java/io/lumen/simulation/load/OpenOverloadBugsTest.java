@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
  * The expected-to-fail tests of the known issues of new clients and nodes. Each passes while its
  * bug exists, and its control, without the trigger, does not show it.
  *
- * <p>The simulator has no compiler and no TLS. A CPU share that is lower for the first seconds
- * stands for their cost, which the scripts of {@code lumen-experiments/races} measure on processes.
+ * <p>The simulator has no compiler. A CPU share that is lower for the first seconds stands for its
+ * cost, which the scripts of {@code lumen-experiments/races} measure on processes.
  */
 class OpenOverloadBugsTest {
   private static final double WRITE_RATE = 5_000;
@@ -52,6 +52,7 @@ class OpenOverloadBugsTest {
     scenario.getCluster().setMinDeferralClientCount(RouterConfig.MANY_CLIENTS);
     scenario.getCluster().setInboundHandshakeCount(inboundHandshakeCount);
     List<Gateway> clients = scenario.addClients(200);
+    scenario.getCluster().getNetwork().enableHandshakeCost();
     LoadStream writers = scenario.addStream("Writers", clients, keys);
     scenario.addStream("Readers", clients, keys, 2).setReadRate(2_222);
     writers.setWriteRate(WRITE_RATE);
