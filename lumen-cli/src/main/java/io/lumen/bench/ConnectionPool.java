@@ -1,14 +1,12 @@
 package io.lumen.bench;
 
 import io.lumen.client.LumenException;
+import io.lumen.network.NettyNetwork;
 import io.lumen.protocol.Outcome;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,9 +52,7 @@ final class ConnectionPool implements AutoCloseable {
   private final boolean isAutoPipelining;
   private final Duration timeout;
   private final @Nullable GatewayCredentials credentials;
-  private final EventLoopGroup eventLoop =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("bench-io", true), NioIoHandler.newFactory());
+  private final EventLoop eventLoop = NettyNetwork.startEventLoop("bench-io");
   private final List<Entry> entries = new ArrayList<>();
   private final AtomicLong pendingBytes = new AtomicLong();
   private int rotationIndex;
@@ -125,7 +121,7 @@ final class ConnectionPool implements AutoCloseable {
 
   /** Appends or replaces the entry at {@code index}; the future says whether it became ready. */
   private CompletableFuture<Boolean> connect(int index, InetSocketAddress address) {
-    var channel = new NioSocketChannel();
+    Channel channel = NettyNetwork.createChannel();
     var connection = new PipelinedConnection(channel, address, isAutoPipelining);
     if (index == entries.size()) {
       entries.add(new Entry(address, connection));
@@ -269,12 +265,12 @@ final class ConnectionPool implements AutoCloseable {
   }
 
   /** Returns the executor whose thread owns the connections. */
-  EventLoopGroup getEventLoop() {
+  EventLoop getEventLoop() {
     return eventLoop;
   }
 
   @Override
   public void close() {
-    eventLoop.shutdownGracefully(0, timeout.toNanos(), TimeUnit.NANOSECONDS).awaitUninterruptibly();
+    NettyNetwork.stopEventLoop(eventLoop);
   }
 }

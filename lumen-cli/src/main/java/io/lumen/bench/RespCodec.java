@@ -12,6 +12,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class RespCodec implements ConnectionPool.Protocol {
   static final Object NULL = new Object();
 
-  private static final int LINE_END = '\r' << Byte.SIZE | '\n';
+  /** A type, the digits of an int and two line ends. */
+  private static final int MAX_FRAMING_BYTES = 15;
+
   private static final int LINE_END_BYTES = 2;
   private static final int ARGUMENTS_PER_WRITE = 3;
 
@@ -54,25 +57,24 @@ final class RespCodec implements ConnectionPool.Protocol {
   }
 
   static void encodeCommand(ByteBuf output, String... words) {
-    encodeHeader(output, '*', words.length);
-    for (String word : words) {
-      encodeBulk(output, word.getBytes(UTF_8));
-    }
+    encodeArray(output, Stream.of(words).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new));
   }
 
   /** Encodes one command for the records, or keys, in {@code [startIndex, endIndex)}. */
   static void encodeRecords(
       ByteBuf output, String command, RecordList records, int startIndex, int endIndex) {
     boolean isWrite = command.endsWith("PUT");
-    encodeHeader(output, '*', 1 + (endIndex - startIndex) * (isWrite ? ARGUMENTS_PER_WRITE : 1));
-    encodeBulk(output, command.getBytes(US_ASCII));
+    byte[][] words = new byte[1 + (endIndex - startIndex) * (isWrite ? ARGUMENTS_PER_WRITE : 1)][];
+    int wordCount = 0;
+    words[wordCount++] = command.getBytes(US_ASCII);
     for (int index = startIndex; index < endIndex; index++) {
-      encodeBulk(output, records.getKey(index));
+      words[wordCount++] = records.getKey(index);
       if (isWrite) {
-        encodeBulk(output, formatVersion(records, index).getBytes(US_ASCII));
-        encodeBulk(output, records.getValue(index));
+        words[wordCount++] = formatVersion(records, index).getBytes(US_ASCII);
+        words[wordCount++] = records.getValue(index);
       }
     }
+    encodeArray(output, words);
   }
 
   /** Omits generation 0, so that a node of release 0.3.0 accepts the version. */
@@ -82,14 +84,39 @@ final class RespCodec implements ConnectionPool.Protocol {
         : records.getVersion(index).toString();
   }
 
-  private static void encodeHeader(ByteBuf output, char type, int length) {
-    output.writeByte(type).writeCharSequence(Integer.toString(length), US_ASCII);
-    output.writeShort(LINE_END);
+  /** Calls {@code output} once, because its methods are slow until C2 has inlined them. */
+  private static void encodeArray(ByteBuf output, byte[][] words) {
+    int maxByteCount = MAX_FRAMING_BYTES;
+    for (byte[] word : words) {
+      maxByteCount += word.length + MAX_FRAMING_BYTES;
+    }
+    byte[] bytes = new byte[maxByteCount];
+    int offset = encodeHeader(bytes, 0, '*', words.length);
+    for (byte[] word : words) {
+      offset = encodeHeader(bytes, offset, '$', word.length);
+      System.arraycopy(word, 0, bytes, offset, word.length);
+      offset = encodeLineEnd(bytes, offset + word.length);
+    }
+    output.writeBytes(bytes, 0, offset);
   }
 
-  private static void encodeBulk(ByteBuf output, byte[] bytes) {
-    encodeHeader(output, '$', bytes.length);
-    output.writeBytes(bytes).writeShort(LINE_END);
+  /** Returns the offset after the header. */
+  private static int encodeHeader(byte[] bytes, int offset, char type, int length) {
+    bytes[offset] = (byte) type;
+    int lastOffset = offset + 1;
+    for (int rest = length / 10; rest > 0; rest /= 10) {
+      lastOffset++;
+    }
+    for (int index = lastOffset, rest = length; index > offset; index--, rest /= 10) {
+      bytes[index] = (byte) ('0' + rest % 10);
+    }
+    return encodeLineEnd(bytes, lastOffset + 1);
+  }
+
+  private static int encodeLineEnd(byte[] bytes, int offset) {
+    bytes[offset] = '\r';
+    bytes[offset + 1] = '\n';
+    return offset + LINE_END_BYTES;
   }
 
   /** Returns the next reply, or null if it has not arrived completely. */

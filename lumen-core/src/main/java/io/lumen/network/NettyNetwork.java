@@ -54,13 +54,18 @@ public final class NettyNetwork implements Network {
         new Bootstrap()
             .group(handshakeLoop)
             .disableResolver()
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .channelFactory(NettyNetwork::createChannel)
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
                 (int) TimeUnit.NANOSECONDS.toMillis(CONNECT_TIMEOUT_NANOS));
     if (localAddress != null) {
       bootstrap.localAddress(localAddress, 0);
     }
+  }
+
+  /** Creates an unconnected socket for a loop of {@link #startEventLoop}. */
+  public static Channel createChannel() {
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
   /** Creates an event loop, whose daemon thread starts with its first task. */

@@ -6,6 +6,7 @@ import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
@@ -24,6 +25,13 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
   /** Events are counted for at least this many poll intervals. */
   private static final int MIN_POLLS_PER_PERIOD = 2;
 
+  /**
+   * Tasks yield to the sockets after this time. With Netty's default of 1 s, a loop that lags
+   * behind its callers reads no reply for that long, and so gets no credit or socket buffer to
+   * catch up.
+   */
+  private static final long TASK_QUANTUM_MILLIS = 2;
+
   private final @Nullable SaturationDetector detector;
   private volatile @Nullable Thread parkedThread;
   private long periodStartNanos = System.nanoTime();
@@ -37,7 +45,13 @@ final class PollingEventLoop extends SingleThreadIoEventLoop {
       Executor executor,
       IoHandlerFactory ioFactory,
       @Nullable SaturationDetector detector) {
-    super(group, executor, ioFactory);
+    super(
+        group,
+        executor,
+        ioFactory,
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASK_QUANTUM_MILLIS);
     this.detector = detector;
   }
 
