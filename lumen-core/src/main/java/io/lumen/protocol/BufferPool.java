@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 
 /**
@@ -25,7 +26,13 @@ public final class BufferPool {
   /** Smaller buffers are allocated exactly, and not reused. */
   static final int MIN_CAPACITY = 1 << 10;
 
-  /** Indexed by the binary logarithm of the capacity. It is also the lock. */
+  /**
+   * A thread that finds it held bypasses the pool. If the CPUs are oversubscribed, each waiter
+   * would add one scheduling delay to the wait of all later ones.
+   */
+  static final ReentrantLock LOCK = new ReentrantLock();
+
+  /** Indexed by the binary logarithm of the capacity. */
   private static final List<ArrayDeque<ByteBuffer>> SPARES =
       Stream.generate(ArrayDeque<ByteBuffer>::new).limit(Integer.SIZE).toList();
 
@@ -40,11 +47,15 @@ public final class BufferPool {
       return allocate(minCapacity);
     }
     int sizeClass = getSizeClass(minCapacity);
-    synchronized (SPARES) {
-      ByteBuffer spare = SPARES.get(sizeClass).pollLast();
-      if (spare != null) {
-        spareByteCount -= spare.capacity();
-        return spare.clear();
+    if (LOCK.tryLock()) {
+      try {
+        ByteBuffer spare = SPARES.get(sizeClass).pollLast();
+        if (spare != null) {
+          spareByteCount -= spare.capacity();
+          return spare.clear();
+        }
+      } finally {
+        LOCK.unlock();
       }
     }
     return allocate(1 << sizeClass);
@@ -53,10 +64,10 @@ public final class BufferPool {
   /** Takes back a buffer from {@link #take}. Neither it nor a view of it may be used afterwards. */
   public static void recycle(ByteBuffer buffer) {
     int capacity = buffer.capacity();
-    if (capacity < MIN_CAPACITY || capacity > MAX_CAPACITY) {
+    if (capacity < MIN_CAPACITY || capacity > MAX_CAPACITY || !LOCK.tryLock()) {
       return;
     }
-    synchronized (SPARES) {
+    try {
       SPARES.get(getSizeClass(capacity)).addLast(buffer);
       spareByteCount += capacity;
       // The size classes are evicted in turn, so that an earlier workload's do not keep the space.
@@ -65,6 +76,8 @@ public final class BufferPool {
         ByteBuffer evicted = SPARES.get(evictionClass).pollFirst();
         spareByteCount -= evicted == null ? 0 : evicted.capacity();
       }
+    } finally {
+      LOCK.unlock();
     }
   }
 

@@ -3,16 +3,31 @@ package io.lumen.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BufferPoolTest {
+  @Test
+  void threadDoesNotWaitForAPreemptedLockHolder() {
+    BufferPool.LOCK.lock();
+    try {
+      assertThat(
+              CompletableFuture.runAsync(
+                  () -> BufferPool.recycle(BufferPool.take(BufferPool.MIN_CAPACITY))))
+          .succeedsWithin(Duration.ofSeconds(30));
+    } finally {
+      BufferPool.LOCK.unlock();
+    }
+  }
+
   @Test
   void reusesBuffersUpToItsLimit() {
     int capacity = 1 << 20;
