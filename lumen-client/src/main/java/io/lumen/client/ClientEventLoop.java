@@ -13,36 +13,65 @@ import io.netty.util.concurrent.AbstractEventExecutor;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** The I/O thread of one client, and the passage of calls to it from other threads. */
-final class ClientEventLoop implements WorkerThread {
+/** The use of an I/O thread by one client, and the passage of calls to it from other threads. */
+final class ClientEventLoop implements WorkerThread, SharedThreads.User {
   private static final ThreadLocal<Boolean> IS_IO_THREAD = ThreadLocal.withInitial(() -> false);
+  private static final long ACTIVITY_NANOS = SECONDS.toNanos(1);
 
-  private final EventLoop eventLoop = NettyNetwork.startEventLoop("lumen-client");
-  private final EventLoop handshakeLoop = NettyNetwork.startEventLoop("lumen-client-handshake");
-  private final Scheduler scheduler = new NettyScheduler(eventLoop);
   private final AuthenticationMonitor monitor = new AuthenticationMonitor(System::nanoTime);
-  private final Network network;
+  private final SharedThreads threads;
+  private final EventLoop eventLoop;
+  private final WorkerScope scope;
+  private volatile Consumer<Throwable> failureListener = cause -> {};
+  private volatile long lastCallNanos = System.nanoTime() - ACTIVITY_NANOS;
+  private volatile boolean isClosed;
 
+  /** Starts threads that it shares with no other client. */
   ClientEventLoop(ClientOptions options) {
+    this(options, new SharedThreads.Pool(1));
+  }
+
+  ClientEventLoop(ClientOptions options, SharedThreads.Pool pool) {
     Credentials credentials =
         options.credentials() == null ? null : options.credentials().withMonitor(monitor);
-    network = new NettyNetwork(eventLoop, handshakeLoop, null, credentials);
-    scheduler.execute(() -> IS_IO_THREAD.set(true));
+    threads = pool.addUser(this);
+    eventLoop = threads.eventLoop;
+    scope =
+        new WorkerScope(
+            new NettyScheduler(eventLoop),
+            new NettyNetwork(eventLoop, threads.handshakeLoop, null, credentials));
+    scope.execute(() -> IS_IO_THREAD.set(true));
   }
 
   @Override
   public Scheduler getScheduler() {
-    return scheduler;
+    return scope;
   }
 
   @Override
   public Network getNetwork() {
-    return network;
+    return scope;
+  }
+
+  @Override
+  public boolean isActive() {
+    return System.nanoTime() - lastCallNanos < ACTIVITY_NANOS;
+  }
+
+  @Override
+  public int countActiveWorkers() {
+    return Math.max(1, threads.countActiveUsers());
+  }
+
+  @Override
+  public void onThreadFailure(Throwable cause) {
+    failureListener.accept(cause);
   }
 
   @Override
@@ -52,7 +81,8 @@ final class ClientEventLoop implements WorkerThread {
 
   @Override
   public void setFailureListener(Consumer<Throwable> listener) {
-    Thread.currentThread().setUncaughtExceptionHandler((thread, cause) -> listener.accept(cause));
+    failureListener = listener;
+    threads.installFailureHandler();
   }
 
   @Override
@@ -71,7 +101,7 @@ final class ClientEventLoop implements WorkerThread {
   /** Starts an asynchronous operation on the I/O thread. */
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
   <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> operation) {
-    if (eventLoop.isShuttingDown()) {
+    if (isShuttingDown()) {
       throw new IllegalStateException("The client is closed");
     }
     return CompletableFuture.supplyAsync(operation, eventLoop).thenCompose(future -> future);
@@ -80,10 +110,14 @@ final class ClientEventLoop implements WorkerThread {
   /** A wake-up costs more than a small request. */
   @Override
   public void execute(Runnable task, BooleanSupplier isWakeUpDue) {
+    if (isClosed) {
+      throw new RejectedExecutionException("The client is closed");
+    }
+    lastCallNanos = System.nanoTime();
     ((AbstractEventExecutor) eventLoop).lazyExecute(task);
     // Checked after queueing the task, so that a wake-up that has just passed cannot miss it.
     if (!isWakeUpDue.getAsBoolean()) {
-      scheduler.execute(() -> {});
+      scope.execute(() -> {});
     }
   }
 
@@ -101,19 +135,24 @@ final class ClientEventLoop implements WorkerThread {
 
   @Override
   public boolean isShuttingDown() {
-    return eventLoop.isShuttingDown() || handshakeLoop.isShuttingDown();
+    return isClosed || threads.isShuttingDown();
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the threads' end.
+  @SuppressWarnings("FutureReturnValueIgnored") // Only close waits.
   public void beginClose() {
-    handshakeLoop.parent().shutdownGracefully(0, 1, SECONDS);
-    eventLoop.parent().shutdownGracefully(0, 1, SECONDS);
+    isClosed = true;
+    scope.close();
+    threads.removeUser(this);
   }
 
+  /** The wait has a timeout, because a thread that has ended runs no task. */
   @Override
   public void close() {
-    NettyNetwork.stopEventLoop(handshakeLoop);
-    NettyNetwork.stopEventLoop(eventLoop);
+    beginClose();
+    threads.awaitEndIfUnused();
+    if (!threads.isShuttingDown()) {
+      scope.close().completeOnTimeout(false, 1, SECONDS).join();
+    }
   }
 }

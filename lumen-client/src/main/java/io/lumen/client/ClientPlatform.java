@@ -13,10 +13,15 @@ record ClientPlatform(
     Function<ClientOptions, WorkerThread> threadFactory,
     LongSupplier threadCpuClock,
     int processorCount) {
+  private static final int MIN_SHARED_THREAD_COUNT = 4;
+  private static final SharedThreads.Pool SHARED_THREADS =
+      new SharedThreads.Pool(
+          Math.max(MIN_SHARED_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+
   /** The lookup of the clock takes a lock of the whole JVM, for which no I/O thread may wait. */
   static ClientPlatform createSystemPlatform() {
     return new ClientPlatform(
-        ClientEventLoop::new,
+        options -> new ClientEventLoop(options, SHARED_THREADS),
         ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
         Runtime.getRuntime().availableProcessors());
   }

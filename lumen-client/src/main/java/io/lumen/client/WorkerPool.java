@@ -130,7 +130,7 @@ final class WorkerPool {
         state -> {
           state.router().setRouterCount(() -> activeCount);
           if (index == 0) {
-            observeWorker(worker.eventLoop.getScheduler(), state.router());
+            observeWorker(worker.eventLoop, state.router());
           }
           return CompletableFuture.completedFuture(true);
         });
@@ -138,17 +138,19 @@ final class WorkerPool {
   }
 
   /** The workers get equal shares of the keys and of the reads, so the first one stands for all. */
-  private void observeWorker(Scheduler scheduler, Router router) {
+  private void observeWorker(WorkerThread thread, Router router) {
     router.setProducerLimitListener(true, limit -> writes.setProducerLimit(scaleLimit(limit)));
     router.setProducerLimitListener(false, limit -> reads.setProducerLimit(scaleLimit(limit)));
-    sampleLoad(scheduler);
+    sampleLoad(thread);
   }
 
   private long scaleLimit(long workerLimitBytes) {
     return Math.min(workerLimitBytes, Integer.MAX_VALUE) * activeCount;
   }
 
-  private void sampleLoad(Scheduler scheduler) {
+  /** Another thread would add no CPU time while clients share this one. */
+  private void sampleLoad(WorkerThread thread) {
+    Scheduler scheduler = thread.getScheduler();
     long startNanos = scheduler.getNanos();
     long startCpuNanos = platform.threadCpuClock().getAsLong();
     scheduler.schedule(
@@ -156,9 +158,12 @@ final class WorkerPool {
         () -> {
           double cpuNanos = (double) (platform.threadCpuClock().getAsLong() - startCpuNanos);
           activeCount =
-              workerCount.recordLoad(cpuNanos / (double) (scheduler.getNanos() - startNanos));
+              workerCount.recordLoad(
+                  cpuNanos
+                      / thread.countActiveWorkers()
+                      / (double) (scheduler.getNanos() - startNanos));
           keyRanges.setWorkerCount(activeCount);
-          sampleLoad(scheduler);
+          sampleLoad(thread);
         });
   }
 

@@ -20,6 +20,11 @@ interface WorkerThread extends AutoCloseable {
   /** Runs {@code task} on this thread, which it need not wake if {@code isWakeUpDue}. */
   void execute(Runnable task, BooleanSupplier isWakeUpDue);
 
+  /** Returns how many workers with recent calls divide this thread's time; at least 1. */
+  default int countActiveWorkers() {
+    return 1;
+  }
+
   /** Call it after a failure: it throws if the credentials are the cause. */
   void checkAuthentication();
 
