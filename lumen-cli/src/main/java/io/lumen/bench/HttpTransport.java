@@ -69,13 +69,22 @@ public final class HttpTransport implements Transport {
   /** Connects to the HTTP ports of the nodes with these peer addresses. */
   public HttpTransport(
       List<Address> nodes, Duration timeout, @Nullable GatewayCredentials credentials) {
+    this(nodes, MIN_CONNECTIONS, timeout, credentials);
+  }
+
+  /** The same, with at least {@code minConnectionCount} connections in all. */
+  public HttpTransport(
+      List<Address> nodes,
+      int minConnectionCount,
+      Duration timeout,
+      @Nullable GatewayCredentials credentials) {
     // Like a load balancer's name, the same host is named to every node.
     hostHeader = "Host: " + new Address(nodes.getFirst().host(), nodes.getFirst().getHttpPort());
     authorizationHeader =
         credentials == null ? "" : "\r\nAuthorization: Bearer " + credentials.token;
     pool = new ConnectionPool(new HttpCodec(), false, timeout, credentials);
     pool.open(
-        IntStream.range(0, Math.max(MIN_CONNECTIONS, CONNECTIONS_PER_NODE * nodes.size()))
+        IntStream.range(0, Math.max(minConnectionCount, CONNECTIONS_PER_NODE * nodes.size()))
             .mapToObj(index -> nodes.get(index % nodes.size()))
             .map(node -> new InetSocketAddress(node.host(), node.getHttpPort()))
             .toList());

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 
 /**
  * The run whose classes and method profiles {@code bin/create-aot-cache} stores: nodes, the load
@@ -12,7 +13,9 @@ import java.time.Instant;
  */
 public final class AotTraining {
   private static final Duration LOAD_DURATION = Duration.ofSeconds(12);
+  private static final Duration CATCH_UP_DURATION = Duration.ofSeconds(3);
   private static final Duration CUTOFF_LEAD = Duration.ofSeconds(20);
+  private static final List<String> PROTOCOLS = List.of("java", "resp", "resp_batch", "http");
   private static final int EXPORT_ROUND_COUNT = 3;
 
   private AotTraining() {}
@@ -29,11 +32,13 @@ public final class AotTraining {
       cluster.runCommand(new StatusCommand());
       long time = Instant.now().plus(CUTOFF_LEAD).getEpochSecond();
       boolean hasCutoff = tryCommand(cluster, new CutoffCommand.Create(), "--at=" + time);
-      WarmUp.runBench(cluster, "--write-rate=60000");
+      PROTOCOLS.forEach(protocol -> runBench(cluster, protocol));
       WarmUp.runLoad(cluster, System.nanoTime() + LOAD_DURATION.toNanos());
       if (hasCutoff) {
         trainCutoff(cluster, time, Path.of(arguments[1], "export.csv").toString());
       }
+      cluster.restartFirstNode();
+      WarmUp.runLoad(cluster, System.nanoTime() + CATCH_UP_DURATION.toNanos());
     }
     System.exit(0);
   }
@@ -44,7 +49,7 @@ public final class AotTraining {
    */
   private static void trainCutoff(ScratchCluster cluster, long time, String exportFile) {
     do {
-      WarmUp.runBench(cluster, "--write-rate=60000");
+      runBench(cluster, "java");
     } while (Instant.now().getEpochSecond() <= time + 1);
     if (tryCommand(cluster, new CutoffCommand.Close(), Long.toString(time))) {
       for (int round = 0; round < EXPORT_ROUND_COUNT; round++) {
@@ -52,6 +57,17 @@ public final class AotTraining {
         cluster.runCommand(new ExportCommand(), "--match=*[0-8]", exportFile);
       }
     }
+  }
+
+  /** Runs {@code lumen bench} for one second. */
+  private static void runBench(ScratchCluster cluster, String protocol) {
+    cluster.runCommand(
+        new BenchCommand(),
+        "--protocol=" + protocol,
+        "--write-rate=60000",
+        "--duration=1",
+        "--jitter=0",
+        "--meters=4000");
   }
 
   /** A slow or small machine may refuse the cut-off, and then gets a cache without its profiles. */

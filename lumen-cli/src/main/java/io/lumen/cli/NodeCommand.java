@@ -173,8 +173,8 @@ final class NodeCommand implements Callable<Integer> {
       names = "--warm-up",
       paramLabel = "DURATION",
       description =
-          "How long a node with an empty data directory compiles its request path before it"
-              + " listens. Default: 10s; 25s on one CPU; 0 with the small profile.")
+          "The longest time that a node with an empty data directory compiles its request path before it"
+              + " listens. Default: 25s; 0 with the small profile.")
   @Nullable Duration warmUpDuration;
 
   @Override
@@ -210,7 +210,7 @@ final class NodeCommand implements Callable<Integer> {
     }
     NativeTransport.checkAvailability();
     WarmUp.checkAotCache();
-    Duration defaultWarmUp = profile == Profile.SMALL ? Duration.ZERO : WarmUp.getDefaultDuration();
+    Duration defaultWarmUp = profile == Profile.SMALL ? Duration.ZERO : WarmUp.DEFAULT_MAX_DURATION;
     WarmUp.warmUpNewNode(
         dataDirectory,
         listener.bindPort(),

@@ -6,6 +6,8 @@ import io.lumen.node.NodeProcess;
 import io.lumen.routing.Router;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.nio.file.Files;
@@ -26,10 +28,12 @@ import org.slf4j.LoggerFactory;
  * for it. See journal/decisions/warm-start.md.
  */
 final class WarmUp {
+  /** One CPU needs about this long, and so do nodes that share a few. */
+  static final Duration DEFAULT_MAX_DURATION = Duration.ofSeconds(25);
+
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final String DIRECTORY_NAME = "warm-up.tmp";
 
-  private static final int ROUNDS_PER_RESP_ROUND = 4;
   private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(100);
 
   /** Bounds the wait if something other than the compiler keeps the process busy. */
@@ -40,11 +44,6 @@ final class WarmUp {
           "(io/lumen/(?:client|network|peer|protocol|quorum|replication|routing|storage)/.*)\\.class");
 
   private WarmUp() {}
-
-  /** With one CPU, the load and the compiler take turns. */
-  static Duration getDefaultDuration() {
-    return Duration.ofSeconds(Runtime.getRuntime().availableProcessors() == 1 ? 25 : 10);
-  }
 
   /** Logs a warning if the JVM was given an AOT cache that it could not use. */
   static void checkAotCache() {
@@ -81,14 +80,15 @@ final class WarmUp {
     }
   }
 
-  /** Warms up for about {@code duration}, unless {@code dataDirectory} has files. */
+  /** Warms up for at most about {@code duration}, unless {@code dataDirectory} has files. */
   static void warmUpNewNode(
       Path dataDirectory, int port, CredentialOptions credentials, Duration duration)
       throws IOException {
     if (duration.isZero() || hasFiles(dataDirectory)) {
       return;
     }
-    LOG.info("Warming up for {} s, because the data directory is empty", duration.toSeconds());
+    LOG.info(
+        "Warming up for at most {} s, because the data directory is empty", duration.toSeconds());
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     PrintStream log = System.err;
     System.setErr(new ErrorFilter(log));
@@ -113,22 +113,30 @@ final class WarmUp {
     }
   }
 
-  /** Runs rounds of one second for as long as they fit before the deadline. */
-  static void runLoad(ScratchCluster cluster, long deadlineNanos) {
+  /**
+   * Runs rounds of one second for as long as they fit before the deadline, or until the compilers
+   * have been busy for less than half of a cycle of all kinds of rounds.
+   */
+  static void runLoad(ScratchCluster cluster, long deadlineNanos) throws IOException {
+    long previousExcessMillis = computeExcessCompilationMillis();
     for (int round = 0; NANOSECONDS.toSeconds(deadlineNanos - System.nanoTime()) > 0; round++) {
-      if (round % ROUNDS_PER_RESP_ROUND == 1) {
-        runBench(cluster, "--protocol=resp_seed --write-rate=5000 --batch-size=8");
-      } else {
-        cluster.runLoadRound(round);
-      }
+      cluster.runLoadRound(round);
       waitForCompiler(deadlineNanos);
+      if ((round + 1) % ScratchCluster.ROUNDS_PER_CYCLE == 0) {
+        long excessMillis = computeExcessCompilationMillis();
+        if (excessMillis < previousExcessMillis) {
+          return;
+        }
+        previousExcessMillis = excessMillis;
+      }
     }
   }
 
-  /** Runs {@code lumen bench} for one second. */
-  static void runBench(ScratchCluster cluster, String options) {
-    String arguments = options + " --duration=1 --jitter=0 --meters=4000";
-    cluster.runCommand(new BenchCommand(), arguments.split(" ", -1));
+  /** Returns the compilers' total time minus half of the elapsed time, from an arbitrary origin. */
+  private static long computeExcessCompilationMillis() {
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    return (compiler == null ? 0 : compiler.getTotalCompilationTime())
+        - NANOSECONDS.toMillis(System.nanoTime()) / 2;
   }
 
   /** On one CPU, the many threads of the load leave the compiler little time. */

@@ -48,6 +48,25 @@ public final class CredentialsWriter {
   }
 
   /**
+   * Creates the credentials of a disposable cluster in {@code directory}: new secrets, and symbolic
+   * links to the certificates and the node key of {@code sourceDirectory}.
+   */
+  public static void createScratchCluster(Path sourceDirectory, Path directory) throws IOException {
+    var source = new CredentialFiles(sourceDirectory.toAbsolutePath());
+    var files = new CredentialFiles(directory);
+    writeDirectory(
+        directory,
+        Map.of(
+            files.getSecretFile(Role.PEER), generateSecret(Role.PEER),
+            files.getSecretFile(Role.ADMIN), generateSecret(Role.ADMIN)));
+    for (Path target :
+        List.of(
+            source.getAuthorityCertificate(), source.getNodeCertificate(), source.getNodeKey())) {
+      Files.createSymbolicLink(directory.resolve(target.getFileName()), target);
+    }
+  }
+
+  /**
    * Writes only a node's certificate and key. The source's other files may predate a rotation, so
    * copies of them could make a revoked token valid again.
    */

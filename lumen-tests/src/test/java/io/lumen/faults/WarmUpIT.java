@@ -1,11 +1,15 @@
 package io.lumen.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.lumen.cluster.ClusterOptions;
+import io.lumen.cluster.FreePorts;
 import io.lumen.cluster.LocalCluster;
 import io.lumen.cluster.LocalNode;
 import io.lumen.credentials.CredentialsWriter;
+import io.lumen.protocol.Role;
+import io.lumen.security.CredentialFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +42,34 @@ class WarmUpIT extends ClusterTestBase {
         .containsOnlyOnce("Warming up")
         .contains("recordCount=0")
         .doesNotContain("scratch-", "without a warm-up");
+  }
+
+  @Test
+  void warmsUpWithoutAnySharedToken() throws Exception {
+    Path credentials = directory.resolve("credentials");
+    new CredentialsWriter(credentials, List.of(), Duration.ofDays(1)).createCluster();
+    for (Role role : CredentialFiles.CLIENT_ROLES) {
+      Files.delete(new CredentialFiles(credentials).getSecretFile(role));
+    }
+    Path log = directory.resolve("node.log");
+    Process process =
+        createLumenProcess(
+                "node",
+                "--name=node-0",
+                "--rack=a",
+                "--data-directory=" + directory.resolve("data"),
+                "--port=" + FreePorts.reserve(3),
+                "--credentials=" + credentials,
+                "--warm-up=1s")
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    closeAfterTest(() -> process.destroyForcibly().waitFor());
+
+    await().atMost(TIMEOUT).until(() -> Files.readString(log).contains("is listening"));
+
+    assertThat(Files.readString(log)).contains("Warming up").doesNotContain("without a warm-up");
+    assertThat(new CredentialFiles(credentials).getNodeKey()).exists();
   }
 
   @Test
