@@ -37,7 +37,7 @@ public final class LumenException extends RuntimeException {
         : failure;
   }
 
-  /** Returns {@code UNAVAILABLE}, {@code OVERLOADED} or {@code TIMEOUT}. */
+  /** Returns {@code UNAVAILABLE}, {@code OVERLOADED}, {@code TIMEOUT} or {@code CONFLICT}. */
   public Outcome getOutcome() {
     return outcome;
   }

@@ -1,10 +1,14 @@
 package io.lumen.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Generations;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Limits;
+import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.WriterTimes;
@@ -362,8 +366,21 @@ public final class RecordList {
     return maxGeneration;
   }
 
+  /**
+   * Returns whether the version at {@code index} has two values, of which the saved one is unknown.
+   * {@link #getValue} and {@link #getReading} then throw {@link LumenException} with {@code
+   * CONFLICT}.
+   */
+  public boolean isConflict(int index) {
+    return ConflictMarkers.isMarker(getBuffer(), getOffset(index));
+  }
+
   /** Returns a copy of the value at {@code index}. */
   public byte[] getValue(int index) {
+    if (isConflict(index)) {
+      throw new LumenException(Outcome.CONFLICT, ConflictMarkers.DESCRIPTION)
+          .withContext("keys[%d]=%s".formatted(index, new String(getKey(index), UTF_8)));
+    }
     return Records.copyValue(getBuffer(), getOffset(index));
   }
 

@@ -217,7 +217,7 @@ public final class SilenceEvents {
 
   private void reportSlice(Slice slice, ReadResult read, Listener listener) {
     int partition = slice.partition();
-    if (read.findFailure(slice.firstKey(), slice.endKey()) != null) {
+    if (read.findVersionFailure(slice.firstKey(), slice.endKey()) != null) {
       unknownPartitions.set(partition);
       nextPartition = Math.max(nextPartition, partition + 1);
       return;

@@ -1,15 +1,17 @@
 package io.lumen.protocol;
 
 /**
- * The result of writing one record. {@link #UNAVAILABLE}, {@link #OVERLOADED} and {@link #TIMEOUT}
- * are also the ways in which a read fails.
+ * The result of writing one record. {@link #UNAVAILABLE}, {@link #OVERLOADED}, {@link #TIMEOUT} and
+ * {@link #CONFLICT} are also the ways in which a read fails.
  */
 public enum Outcome {
   /** This sequence or a higher one is durable on two homes. A duplicate is saved too. */
   SAVED("durable on 2 home replicas"),
   /** As {@link #SAVED}, but a higher sequence of this generation was already stored. */
   SUPERSEDED("a higher sequence is already stored"),
-  /** This sequence is already stored with a different value. */
+  /**
+   * This sequence is already stored with a different value. For a read: the saved one is unknown.
+   */
   CONFLICT("this sequence is already stored with a different value"),
   /** Fewer than two homes are reachable and voting. The write was not applied anywhere. */
   UNAVAILABLE("fewer than 2 home replicas are reachable and voting"),

@@ -317,12 +317,19 @@ public final class Records {
 
   /**
    * Orders two stored copies of one key, which may be version entries. The higher one replaces the
-   * other. Among copies of one sequence that is the one received first, because a home that lacked
-   * it has accepted the other as new. A client's record has no receive time yet, and is no copy.
+   * other. Among copies of one sequence that is a conflict marker, or else the one received first,
+   * because a home that lacked it has accepted the other as new. A client's record has no receive
+   * time yet, and is no copy.
    */
   public static int compareCopies(
       ByteBuffer left, int leftOffset, ByteBuffer right, int rightOffset) {
     int order = compareIgnoringValues(left, leftOffset, right, rightOffset);
+    if (order == 0) {
+      order =
+          Boolean.compare(
+              ConflictMarkers.isMarker(left, leftOffset),
+              ConflictMarkers.isMarker(right, rightOffset));
+    }
     if (order == 0) {
       order =
           compareTimes(

@@ -2,6 +2,7 @@ package io.lumen.quorum;
 
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadRound extends Round {
   /** Receives the result of each key. */
   public interface RecordListener extends Listener {
-    /** {@code buffer} is valid only during the call. */
+    /** The record may be a {@link ConflictMarkers marker}. It is valid only during the call. */
     void onRecord(int index, ByteBuffer buffer, int offset);
 
     /** The homes hold two values of the key's version; see {@link ConflictPolicy#REPORT}. */
@@ -45,6 +46,9 @@ public final class ReadRound extends Round {
     /** A resolving read has selected this value, which no quorum may hold yet. */
     default void onWinningValue(int index, ByteBuffer buffer, int offset) {}
 
+    /** A resolving read cannot tell which value of the newest version is the saved one. */
+    default void onTie(int index, TieVotes votes) {}
+
     /** The records do not fit in one reply, but those of the first {@code keyCount} keys would. */
     void onTooLarge(int keyCount);
 
@@ -61,6 +65,7 @@ public final class ReadRound extends Round {
   private final long deadlineNanos;
 
   private final ConflictPolicy policy;
+  private final boolean isResolving;
   private final ReadVotes votes;
 
   /** Null while no vote has listed one. */
@@ -89,6 +94,7 @@ public final class ReadRound extends Round {
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
     this.policy = policy;
+    isResolving = policy == ConflictPolicy.RESOLVE;
     votes = new ReadVotes(homes.getHomeCount());
   }
 
@@ -121,7 +127,7 @@ public final class ReadRound extends Round {
   }
 
   private int getAwaitedMask() {
-    return policy.isResolving() ? getPendingMask() & ReplicaSet.OLD_HOME_MASK : 0;
+    return isResolving ? getPendingMask() & ReplicaSet.OLD_HOME_MASK : 0;
   }
 
   @Override
@@ -182,13 +188,14 @@ public final class ReadRound extends Round {
           listener.needsAgreedTime(index) ? votes.findLaterTimeMask(newestMask, newestOffset) : 0;
     }
     boolean hasConflict = votes.findVersionMask(voteMask & ~newestMask, newestOffset) != 0;
-    if (hasConflict && policy.requiresMajority()) {
+    if ((hasConflict && policy != ConflictPolicy.PREFER_EARLIER)
+        || (isResolving && isMarker(newestOffset) && !needsWriteBack(newestMask))) {
       handleConflict(index, voteMask, newestOffset);
     } else if (needsWriteBack(newestMask & ~laterTimeMask)
-        && (hasConflict || policy.isResolving() || !listener.isCover(index))) {
+        && (hasConflict || isResolving || !listener.isCover(index))) {
       needsValues |= exceptions != null && exceptions.isTruncated(index);
       getNewestVersions().addRecord(index, newestOffset);
-    } else if (policy.isResolving() && Records.getSequence(votes.getBuffer(), newestOffset) >= 0) {
+    } else if (isResolving && Records.getSequence(votes.getBuffer(), newestOffset) >= 0) {
       // The home with the other value may be catching up, and so have no vote.
       getWinningValues().addRecord(index, newestOffset);
     } else {
@@ -196,18 +203,23 @@ public final class ReadRound extends Round {
     }
   }
 
+  private boolean isMarker(int voteOffset) {
+    return ConflictMarkers.isMarker(votes.getBuffer(), voteOffset);
+  }
+
   private boolean needsWriteBack(int newestMask) {
     return !homes.isQuorum(newestMask);
   }
 
   private void handleConflict(int index, int voteMask, int newestOffset) {
-    if (!policy.isResolving()) {
+    if (!isResolving) {
       reportConflict(index);
       return;
     }
     int versionMask = votes.findVersionMask(voteMask, newestOffset);
     int majorityMask = votes.findMajorityMask(versionMask);
-    switch (policy.selectAction(voteMask, versionMask, majorityMask != 0)) {
+    switch (ConflictPolicy.selectAction(
+        voteMask, versionMask, majorityMask != 0, isMarker(newestOffset))) {
       case REPLACE ->
           getWinningValues()
               .addRecord(
@@ -216,14 +228,26 @@ public final class ReadRound extends Round {
         getNewestVersions().addRecord(NO_KEY, newestOffset);
         reportConflict(index);
       }
-      case WAIT -> reportConflict(index);
+      case TIE -> reportTie(index, versionMask, newestOffset);
+    }
+  }
+
+  /** A marker reports its version, so the new homes of a ring change must hold that too. */
+  private void reportTie(int index, int versionMask, int newestOffset) {
+    listener.onTie(index, votes.selectVotes(versionMask));
+    if (homes.isQuorum(versionMask)) {
+      var marker = new ByteSink();
+      ConflictMarkers.append(marker, votes.getBuffer(), newestOffset);
+      listener.onRecord(index, marker.getBuffer(), 0);
+    } else {
+      reportConflict(index);
     }
   }
 
   /** The first resolving read follows at once, and any further one as a retry. */
   private void reportConflict(int index) {
     listener.onConflict(index);
-    recordResult(policy.isResolving() ? Result.REJECTED : Result.DISPUTED);
+    recordResult(isResolving ? Result.REJECTED : Result.DISPUTED);
   }
 
   private void recordResult(Result keyResult) {
@@ -285,7 +309,7 @@ public final class ReadRound extends Round {
         onUndecided(index);
       } else if (outcome == Outcome.CONFLICT
           && type == FrameType.WRITE_BACK
-          && policy.requiresMajority()) {
+          && policy != ConflictPolicy.PREFER_EARLIER) {
         reportConflict(keyIndexes[index]);
       } else if (outcome.isAcknowledged() || outcome == Outcome.CONFLICT) {
         listener.onRecord(keyIndexes[index], records.getBuffer(), recordOffsets[index]);

@@ -1,6 +1,7 @@
 package io.lumen.quorum;
 
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Records;
 import io.lumen.ring.ReplicaSet;
@@ -109,18 +110,31 @@ final class ReadVotes {
     return versionMask;
   }
 
-  /**
-   * Returns the voters of {@code mask} with the record that two old homes among them hold, or 0.
-   */
+  /** Returns the voters of {@code mask} with the value that two old homes among them hold, or 0. */
   int findMajorityMask(int mask) {
     for (int remaining = mask; remaining != 0; remaining &= remaining - 1) {
-      int duplicateMask =
-          findDuplicateMask(mask, offsets[Integer.numberOfTrailingZeros(remaining)]);
-      if (ReplicaSet.isOldQuorum(duplicateMask)) {
+      int offset = offsets[Integer.numberOfTrailingZeros(remaining)];
+      int duplicateMask = findDuplicateMask(mask, offset);
+      if (ReplicaSet.isOldQuorum(duplicateMask) && !ConflictMarkers.isMarker(getBuffer(), offset)) {
         return duplicateMask;
       }
     }
     return 0;
+  }
+
+  /** Returns a view of the current key's records of the voters of {@code mask}. */
+  TieVotes selectVotes(int mask) {
+    return new TieVotes() {
+      @Override
+      public ByteBuffer getBuffer() {
+        return votes.getBuffer();
+      }
+
+      @Override
+      public int findOffset(int homeIndex) {
+        return (mask & 1 << homeIndex) == 0 ? -1 : offsets[homeIndex];
+      }
+    };
   }
 
   void release() {

@@ -168,7 +168,11 @@ public final class CutoffReader {
         throw ReadResult.createSizeFailure(config.maxResultBytes());
       }
       for (int index = 0; index < reply.getCount(); index++) {
-        records.set(indexes.removeFirst(), reply.getBuffer(), reply.getOffset(index));
+        int keyIndex = indexes.removeFirst();
+        records.set(keyIndex, reply.getBuffer(), reply.getOffset(index));
+        if (records.isConflict(keyIndex)) {
+          failures.put(keyIndex, ReadResult.createFailure(Outcome.CONFLICT));
+        }
       }
     }
 

@@ -58,9 +58,19 @@ public final class ForwardedAnswer {
       }
     }
     if (request instanceof Request.Read read) {
+      appendMarkers(body, read.getResult());
       // Otherwise one stalled key would retain them, and no limit counts them at a relay.
       read.releaseRecords();
     }
     return body;
+  }
+
+  /** Appends the marker of each key whose byte in {@code body} is CONFLICT. */
+  private void appendMarkers(ByteSink body, ReadResult result) {
+    for (int index = 0; index < request.recordCount && !result.failures().isEmpty(); index++) {
+      if (body.getBuffer().get(index) == OutcomeCodes.encodeOutcome(Outcome.CONFLICT)) {
+        Records.appendCopy(body, result.records().getBuffer(), result.records().getOffset(index));
+      }
+    }
   }
 }

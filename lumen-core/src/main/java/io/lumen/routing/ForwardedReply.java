@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a reply to a forwarded or relayed frame: one byte for each record of the frame, and
- * for a read then the record of each key whose byte is SAVED. The byte is an {@link Outcome},
- * {@link OutcomeCodes#UNDECIDED} or {@link #OMITTED}. The only reply to a write whose records are
- * all SAVED is empty.
+ * for a read then the record of each key whose byte is SAVED, and last the conflict marker of each
+ * whose byte is CONFLICT, which release 0.4.0 ignores. The byte is an {@link Outcome}, {@link
+ * OutcomeCodes#UNDECIDED} or {@link #OMITTED}. The only reply to a write whose records are all
+ * SAVED is empty.
  */
 public final class ForwardedReply {
   /**

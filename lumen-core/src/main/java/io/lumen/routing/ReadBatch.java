@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keys to read through the homes of one replica set, in parts if they exceed one reply. */
@@ -70,9 +71,8 @@ final class ReadBatch extends Batch {
 
   /** A client writes nothing back, so it forwards every key on which the homes differ. */
   private ConflictPolicy selectConflictPolicy(boolean isResolving) {
-    Directory directory = destination.directory();
     if (isResolving) {
-      return ConflictPolicy.createResolving(destination.homes().getReplicaSet(), directory::isDown);
+      return ConflictPolicy.RESOLVE;
     }
     return destination.coordinator().mayWriteBack()
         ? ConflictPolicy.REPORT
@@ -144,13 +144,20 @@ final class ReadBatch extends Batch {
       var source = new ByteSource(body);
       @Nullable Outcome[] outcomes = ForwardedReply.decodeOutcomes(source, count);
       ByteBuffer records = source.getRemainder();
+      List<@Nullable Outcome> outcomeList = Arrays.asList(outcomes);
+      int markerOffset =
+          ReadRound.checkRecords(records, Collections.frequency(outcomeList, Outcome.SAVED));
       ReadRound.checkRecords(
-          records, Collections.frequency(Arrays.asList(outcomes), Outcome.SAVED));
+          records.duplicate().order(records.order()).position(markerOffset),
+          Collections.frequency(outcomeList, Outcome.CONFLICT));
       for (int index = 0, offset = records.position(); index < count; index++) {
         Outcome outcome = outcomes[index];
         if (outcome == Outcome.SAVED) {
           onRecord(index, records, offset);
           offset += Records.getSize(records, offset);
+        } else if (outcome == Outcome.CONFLICT) {
+          onRecord(index, records, markerOffset);
+          markerOffset += Records.getSize(records, markerOffset);
         } else if (outcome != null) {
           deliverFailure(index, outcome);
         }

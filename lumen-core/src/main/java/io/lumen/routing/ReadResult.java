@@ -2,6 +2,7 @@ package io.lumen.routing;
 
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Outcome;
 import java.util.Map;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of reading keys that succeed or fail independently.
  *
- * @param records one for each key; the record of a failed key has no meaning
+ * @param records one for each key; the record of a failed key has no meaning, except that CONFLICT
+ *     has a {@link ConflictMarkers marker} with the key's version
  * @param failures the failure of each key that has one, by index
  */
 public record ReadResult(RecordList records, Map<Integer, LumenException> failures) {
@@ -22,6 +24,23 @@ public record ReadResult(RecordList records, Map<Integer, LumenException> failur
     return new LumenException(
         Outcome.OVERLOADED,
         "the result exceeds %d bytes; read fewer keys in one request".formatted(maxResultBytes));
+  }
+
+  static LumenException createFailure(Outcome outcome) {
+    return new LumenException(
+        outcome,
+        outcome == Outcome.CONFLICT ? ConflictMarkers.DESCRIPTION : outcome.getDescription());
+  }
+
+  /** As {@link #findFailure}, for a caller that needs only versions, or that handles markers. */
+  public @Nullable LumenException findVersionFailure(int firstIndex, int endIndex) {
+    for (int index = firstIndex; index < endIndex && !failures.isEmpty(); index++) {
+      LumenException failure = failures.get(index);
+      if (failure != null && failure.getOutcome() != Outcome.CONFLICT) {
+        return failure;
+      }
+    }
+    return null;
   }
 
   /** Returns the first failure among the keys at {@code [firstIndex, endIndex)}, or null. */
@@ -44,9 +63,18 @@ public record ReadResult(RecordList records, Map<Integer, LumenException> failur
     return records;
   }
 
+  /** Returns the records with their conflict markers, or throws the first other failure. */
+  public RecordList getVersionsOrThrow() {
+    LumenException failure = findVersionFailure(0, records.size());
+    if (failure != null) {
+      throw failure;
+    }
+    return records;
+  }
+
   /** Returns the version of the key at {@code index}, or throws that key's failure. */
   public KeyVersion getVersion(int index) {
-    LumenException failure = failures.get(index);
+    LumenException failure = findVersionFailure(index, index + 1);
     if (failure != null) {
       throw failure;
     }

@@ -2,6 +2,7 @@ package io.lumen.routing;
 
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.ValueLimits;
@@ -422,6 +423,9 @@ abstract sealed class Request {
         updateQuota();
       }
       result.set(index, source, offset);
+      if (ConflictMarkers.isMarker(source, offset)) {
+        failures.put(index, getFailure(Outcome.CONFLICT));
+      }
       countRecord(index);
     }
 
@@ -437,15 +441,19 @@ abstract sealed class Request {
     }
 
     /** Keys that fail alike share one exception, because filling in a stack trace is slow. */
-    @Override
-    void finishRecord(int index, Outcome outcome) {
+    private LumenException getFailure(Outcome outcome) {
       if (lastFailure == null || lastFailure.getOutcome() != outcome) {
         lastFailure =
             outcome == Outcome.OVERLOADED && isTooLarge()
                 ? ReadResult.createSizeFailure(maxResultBytes)
-                : new LumenException(outcome);
+                : ReadResult.createFailure(outcome);
       }
-      failures.put(index, lastFailure);
+      return lastFailure;
+    }
+
+    @Override
+    void finishRecord(int index, Outcome outcome) {
+      failures.put(index, getFailure(outcome));
       result.set(index, getRecords().getBuffer(), getRecords().getOffset(index));
       countRecord(index);
     }

@@ -140,9 +140,12 @@ public final class Router {
         records, () -> submitOwn(request, shrinkListener, () -> outcomes));
   }
 
-  /** Reads the keys; the result has a record for each, with sequence -1 if it has no reading. */
+  /**
+   * Reads the keys; the result has a record or a conflict marker for each, with sequence -1 if it
+   * has no reading.
+   */
   public CompletableFuture<RecordList> read(RecordList keys) {
-    return readEach(keys).thenApply(ReadResult::getRecordsOrThrow);
+    return readEach(keys).thenApply(ReadResult::getVersionsOrThrow);
   }
 
   /** As {@link #read}, but each key succeeds or fails by itself, and the future never fails. */

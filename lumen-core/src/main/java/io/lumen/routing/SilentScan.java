@@ -92,7 +92,7 @@ final class SilentScan {
         .read(readKeys, deadlineNanos)
         .thenCompose(
             read -> {
-              addSilent(read.getRecordsOrThrow(), cutoff);
+              addSilent(read.getVersionsOrThrow(), cutoff);
               read.records().release();
               return readDisputed(keys, endIndex, cutoff);
             });

@@ -79,7 +79,7 @@ final class UndecidedRecords implements Request.Resolver {
   private void resolveRecords(int[] indexes, ReadResult read) {
     for (int readIndex = 0; readIndex < indexes.length; readIndex++) {
       Outcome outcome =
-          read.failures().containsKey(readIndex)
+          read.findVersionFailure(readIndex, readIndex + 1) != null
               ? Outcome.TIMEOUT
               : findOutcome(indexes[readIndex], read.records(), readIndex);
       if (outcome == null) {

@@ -170,7 +170,7 @@ final class WriteSequencer {
 
   private void finishCover(
       CoverQueue queue, WriteChain chain, long endSerial, boolean isDurable, ReadResult read) {
-    LumenException failure = read.findFailure(0, 1);
+    LumenException failure = read.findVersionFailure(0, 1);
     if (failure != null) {
       chain.failCover(endSerial, failure.getOutcome());
     } else if (!isDurable && chain.needsDurableCover(read.records())) {

@@ -199,9 +199,7 @@ final class ConflictModel {
       return new Decision(isQuorum(newestMask) ? Action.REPLACE : Action.WRITE_BACK, newest, true);
     }
     int majority = IntStream.range(1, HIGHER).filter(it -> isQuorum(findHolders(votes, it))).sum();
-    Action action =
-        new ConflictPolicy(true, true, absentMask)
-            .selectAction(voteMask, versionMask, majority != 0);
+    Action action = ConflictPolicy.selectAction(voteMask, versionMask, majority != 0, false);
     if (design == Design.NO_WRITE_BACK_BEFORE_DECISION && action == Action.WRITE_BACK) {
       action = Action.REPLACE;
     }
@@ -330,7 +328,7 @@ final class ConflictModel {
         votes = (liveMask & 1 << home) == 0 ? votes : setByte(votes, home, getByte(homes, home));
       }
       Decision decision = decide(votes, absentMask);
-      for (int home = 0; home < HOME_COUNT && decision.action != Action.WAIT; home++) {
+      for (int home = 0; home < HOME_COUNT && decision.action != Action.TIE; home++) {
         int merged =
             merge(getByte(homes, home), decision.record, decision.action == Action.REPLACE);
         homes = (liveMask & 1 << home) == 0 ? homes : setByte(homes, home, merged);

@@ -1,8 +1,6 @@
 package io.lumen.repair;
 
 import io.lumen.client.RecordList;
-import io.lumen.membership.NodeInfo;
-import io.lumen.membership.NodeState;
 import io.lumen.network.Link;
 import io.lumen.network.LinkPool;
 import io.lumen.peer.NodeContext;
@@ -16,7 +14,6 @@ import io.lumen.quorum.Coordinator;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.ReadRound;
 import io.lumen.quorum.Round;
-import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission;
 import io.lumen.storage.WriteResult;
@@ -82,18 +79,8 @@ final class ConflictResolver implements ReadRound.RecordListener {
         new ByteSink().put(keys.getBuffer(), startOffset, endOffset - startOffset).toBuffer(),
         endIndex - startIndex,
         context.scheduler.getNanos() + Link.REQUEST_TIMEOUT_NANOS,
-        ConflictPolicy.createResolving(homes.getReplicaSet(), this::isAbsent),
+        ConflictPolicy.RESOLVE,
         this);
-  }
-
-  /** A removal must end although the leaving home answers nothing but heartbeats. */
-  private boolean isAbsent(long diskId) {
-    ReplicaSet set = homes.getReplicaSet();
-    NodeInfo node = context.directory.getView().find(diskId);
-    return context.directory.isDown(diskId)
-        || (node != null
-            && node.state() == NodeState.SLOW
-            && set.homes().get(set.findHome(diskId)).transition() == Member.Transition.REMOVING);
   }
 
   /** Stores the value at once, because a full home can keep the read from completing. */
