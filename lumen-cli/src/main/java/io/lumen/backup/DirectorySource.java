@@ -35,7 +35,7 @@ public final class DirectorySource extends ExportSource {
       reader.visitPartition(
           partition,
           (buffer, offset) -> {
-            if (selection.includesRecord(buffer, offset)) {
+            if (selectRecord(selection, buffer, offset)) {
               records.add(BackupRecord.decodeRecord(buffer, offset, ambiguity));
             }
           });

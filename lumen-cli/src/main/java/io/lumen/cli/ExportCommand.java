@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -105,6 +106,8 @@ final class ExportCommand implements Callable<Integer> {
           "Export only the keys in this file, or in standard input for -: one on each line, in double quotes if it ends with a space, comma or semicolon.")
   @Nullable Path keyFile;
 
+  private final AtomicLong conflictCount = new AtomicLong();
+
   @Override
   public Integer call() throws IOException {
     if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
@@ -125,6 +128,11 @@ final class ExportCommand implements Callable<Integer> {
       exportKeys(selection, encoder);
     } else {
       exportCluster(selection, encoder);
+    }
+    if (conflictCount.get() > 0) {
+      throw new CommandException(
+          "The export lacks the keys named above, whose version has two values; write a higher version of each: keyCount="
+              + conflictCount);
     }
     return ExitCode.OK;
   }
@@ -195,6 +203,11 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   private void exportRecords(ExportSource source, RecordEncoder encoder) throws IOException {
+    source.setConflictListener(
+        key -> {
+          conflictCount.incrementAndGet();
+          output.printProgress("CONFLICT " + Output.escapeBytes(key));
+        });
     var exporter = new Exporter(source, encoder);
     long startNanos = System.nanoTime();
 
@@ -225,6 +238,7 @@ final class ExportCommand implements Callable<Integer> {
     if (output.isJson()) {
       ObjectNode json =
           Output.createObject().put("record_count", recordCount).put("seconds", seconds);
+      json.put("conflict_count", conflictCount.get());
       if (source instanceof KeyListSource listed) {
         json.put("absent_key_count", listed.getAbsentKeys().size());
       }

@@ -7,9 +7,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lumen.client.LumenClient;
 import io.lumen.client.Reading;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.ConflictMarkers;
+import io.lumen.protocol.Outcome;
 import java.time.Instant;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,8 +56,11 @@ final class GetCommand implements Runnable {
     for (int index = 0; index < keys.size(); index++) {
       ObjectNode record = records.addObject().put("key", keys.get(index));
       String key = Output.escapeText(keys.get(index));
-      Reading reading = readings.getReading(index);
-      if (reading == null) {
+      Reading reading = readings.isConflict(index) ? null : readings.getReading(index);
+      if (readings.isConflict(index)) {
+        record.put("sequence", readings.getSequence(index)).put("outcome", Outcome.CONFLICT.name());
+        lines.add(key + "\t(CONFLICT)");
+      } else if (reading == null) {
         record.putNull("sequence").putNull("value");
         lines.add(key + "\t(not found)");
       } else {
@@ -65,5 +71,8 @@ final class GetCommand implements Runnable {
       record.put("generation", readings.getGeneration(index));
     }
     output.printResult(json, lines::toString);
+    if (IntStream.range(0, keys.size()).anyMatch(readings::isConflict)) {
+      throw new CommandException(Outcome.CONFLICT + " " + ConflictMarkers.DESCRIPTION);
+    }
   }
 }

@@ -8,6 +8,7 @@ import io.lumen.mirror.FeedFollower;
 import io.lumen.mirror.FeedProgress;
 import io.lumen.mirror.Warnings;
 import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.ring.PartitionRange;
 import java.io.IOException;
@@ -123,12 +124,14 @@ final class WatchCommand implements Callable<Integer> {
               records.getKey(index),
               records.getVersion(index),
               Instant.ofEpochSecond(records.getReceiveTime(index)));
-      lines
-          .append(
-              records.getSequence(index) == Records.ABSENT
-                  ? line.putNull("value")
-                  : Output.putBytes(line, "value", records.getValue(index)))
-          .append('\n');
+      if (records.getSequence(index) == Records.ABSENT) {
+        line.putNull("value");
+      } else if (records.isConflict(index)) {
+        line.put("outcome", Outcome.CONFLICT.name());
+      } else {
+        Output.putBytes(line, "value", records.getValue(index));
+      }
+      lines.append(line).append('\n');
     }
     return lines.toString();
   }

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * Merges pages of the feed into another cluster, with their versions and times. Thread-safe.
  *
  * <p>Invariant: it returns only when the target holds each version or a higher one, or another
- * value of that version.
+ * value of that version. It reports and skips a conflict of the source.
  */
 public final class MirrorWriter implements FeedFollower.PageConsumer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -54,11 +54,19 @@ public final class MirrorWriter implements FeedFollower.PageConsumer {
   @Override
   public void processRecords(RecordList records) throws InterruptedException {
     for (int index = 0; index < records.size(); index++) {
-      if (records.getReceiveTime(index) == 0) {
+      if (records.isConflict(index)) {
+        conflictCount.increment();
+        warnings.printEvent(
+            "CONFLICT: the source has two values, and neither is copied: "
+                + describeRecord(records, index));
+      } else if (records.getReceiveTime(index) == 0) {
         Records.setRestoredReceiveTime(records.getBuffer(), records.getOffset(index), 0);
       }
     }
-    RecordList remaining = records;
+    int[] indexes =
+        IntStream.range(0, records.size()).filter(it -> !records.isConflict(it)).toArray();
+    RecordList remaining =
+        indexes.length == records.size() ? records : records.copyRecords(indexes);
     while (true) {
       try {
         remaining = writeRecords(remaining);

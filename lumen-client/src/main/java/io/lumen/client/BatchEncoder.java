@@ -43,6 +43,7 @@ final class BatchEncoder {
 
   private static boolean isCallerWrite(RecordList records, int index) {
     return records.getReceiveTime(index) == records.getWriterTime(index)
+        && !records.isConflict(index)
         && (records.getSequence(index) != Records.ABSENT
             || Records.isTombstone(records.getBuffer(), records.getOffset(index)));
   }

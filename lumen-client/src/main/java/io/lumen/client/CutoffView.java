@@ -71,9 +71,9 @@ public final class CutoffView {
    * @param pattern a glob with {@code *}, {@code ?} and {@code [a-z]}
    */
   public Stream<Reading> scan(String pattern, PartitionRange partitions) {
-    return new ParallelScan((cursor, part) -> scanAsync(cursor, part, PAGE_RECORDS, pattern))
-        .streamPages(partitions, Math.min(MAX_SCAN_PARTS, submitter.getMaxQueryCount()))
-        .flatMap(page -> IntStream.range(0, page.size()).mapToObj(page::getReading));
+    return ReadingStream.streamReadings(
+        new ParallelScan((cursor, part) -> scanAsync(cursor, part, PAGE_RECORDS, pattern))
+            .streamPages(partitions, Math.min(MAX_SCAN_PARTS, submitter.getMaxQueryCount())));
   }
 
   /** Reads one page of about {@code count} matching records, or fewer; start with cursor 0. */

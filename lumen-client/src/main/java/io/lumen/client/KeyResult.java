@@ -26,7 +26,10 @@ public final class KeyResult {
     return key;
   }
 
-  /** Returns {@code UNAVAILABLE}, {@code OVERLOADED} or {@code TIMEOUT} if the read failed. */
+  /**
+   * Returns {@code UNAVAILABLE}, {@code OVERLOADED}, {@code TIMEOUT} or {@code CONFLICT} if the
+   * read failed.
+   */
   public Optional<Outcome> getFailure() {
     return Optional.ofNullable(failure).map(LumenException::getOutcome);
   }

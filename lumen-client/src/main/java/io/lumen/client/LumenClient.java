@@ -20,7 +20,6 @@ import io.lumen.routing.Router;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -356,7 +355,10 @@ public final class LumenClient implements AutoCloseable {
                     .toList());
   }
 
-  /** Reads encoded keys, with their generations; a key with no reading has sequence -1. */
+  /**
+   * Reads encoded keys, with their generations; a key with no reading has sequence -1. A
+   * {@linkplain RecordList#isConflict conflict} fails only its own element.
+   */
   public RecordList getAll(RecordList keys) {
     return ClientEventLoop.await(() -> getAllAsync(keys));
   }
@@ -367,9 +369,10 @@ public final class LumenClient implements AutoCloseable {
   }
 
   static RecordList requireEveryKey(ReadResult result) {
-    if (!result.failures().isEmpty()) {
-      new KeyResult(result, Collections.min(result.failures().keySet())).checkSuccess();
-    }
+    result.failures().keySet().stream()
+        .filter(index -> result.findVersionFailure(index, index + 1) != null)
+        .min(Integer::compare)
+        .ifPresent(index -> new KeyResult(result, index).checkSuccess());
     return result.records();
   }
 
@@ -389,22 +392,26 @@ public final class LumenClient implements AutoCloseable {
                     .toList());
   }
 
-  /** Streams the latest reading of every key once, in no useful order, fetching page by page. */
+  /**
+   * Streams the latest reading of every key once, in no useful order, fetching page by page. If
+   * keys have a {@linkplain RecordList#isConflict conflict}, the stream ends with a {@link
+   * LumenException} that names them.
+   */
   public Stream<Reading> scan() {
     return scan(ALL_PARTITIONS);
   }
 
   /** Streams the readings of some partitions; disjoint ranges can be scanned in parallel. */
   public Stream<Reading> scan(PartitionRange partitions) {
-    return Stream.iterate(
-            Optional.of(scan(0, partitions, SCAN_PAGE_RECORDS)),
-            Optional::isPresent,
-            previous ->
-                previous
-                    .filter(page -> page.cursor() != 0)
-                    .map(page -> scan(page.cursor(), partitions, SCAN_PAGE_RECORDS)))
-        .map(page -> page.orElseThrow().records())
-        .flatMap(records -> IntStream.range(0, records.size()).mapToObj(records::getReading));
+    return ReadingStream.streamReadings(
+        Stream.iterate(
+                Optional.of(scan(0, partitions, SCAN_PAGE_RECORDS)),
+                Optional::isPresent,
+                previous ->
+                    previous
+                        .filter(page -> page.cursor() != 0)
+                        .map(page -> scan(page.cursor(), partitions, SCAN_PAGE_RECORDS)))
+            .map(page -> page.orElseThrow().records()));
   }
 
   /** Returns one page of about {@code count} records; start with cursor 0. */

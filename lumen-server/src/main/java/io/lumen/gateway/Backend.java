@@ -119,7 +119,7 @@ public interface Backend {
             read -> {
               Map<Integer, KeyVersion> versionsByIndex = new HashMap<>();
               for (int keyIndex = 0; keyIndex < indexes.length; keyIndex++) {
-                if (!read.failures().containsKey(keyIndex)
+                if (read.findVersionFailure(keyIndex, keyIndex + 1) == null
                     && read.records().getGeneration(keyIndex)
                         > records.getGeneration(indexes[keyIndex])) {
                   versionsByIndex.put(indexes[keyIndex], read.getVersion(keyIndex));

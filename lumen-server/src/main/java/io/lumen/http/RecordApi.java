@@ -112,6 +112,7 @@ final class RecordApi {
 
   private CompletableFuture<Response> getRecord(Request request) {
     return readRecords(request, new RecordList().addKey(decodeKey(request.path(), "")))
+        .thenApply(ReadResult::getRecordsOrThrow)
         .thenApply(
             records -> {
               long sequence = records.getSequence(0);
@@ -237,15 +238,13 @@ final class RecordApi {
     return request.account().backend.write(records, new Outcome[records.size()]);
   }
 
-  private CompletableFuture<RecordList> readRecords(Request request, RecordList keys) {
+  private CompletableFuture<ReadResult> readRecords(Request request, RecordList keys) {
     long cutoffTime = parseCutoffTime(request);
     RecordGateway.Account account = request.account();
-    CompletableFuture<ReadResult> read =
-        cutoffTime < 0
-            ? readLiveRecords(request, keys, account.readLimit.getValueBytes(), account.backend)
-            : reserveResult(request, keys.size(), findSetIndex(keys))
-                .thenCompose(_ -> account.backend.readCutoff(cutoffTime, keys));
-    return read.thenApply(ReadResult::getRecordsOrThrow);
+    return cutoffTime < 0
+        ? readLiveRecords(request, keys, account.readLimit.getValueBytes(), account.backend)
+        : reserveResult(request, keys.size(), findSetIndex(keys))
+            .thenCompose(_ -> account.backend.readCutoff(cutoffTime, keys));
   }
 
   /** A truncated result is read again, without a limit and without counting it again. */
@@ -290,7 +289,7 @@ final class RecordApi {
   private CompletableFuture<Response> getBatch(Request request) {
     return parseBody(request, RecordJson::parseKeys)
         .thenComposeAsync(keys -> readRecords(request, keys), eventLoop)
-        .thenCompose(records -> encodeRecords(request, records, true, json -> {}));
+        .thenCompose(read -> encodeRecords(request, read.getVersionsOrThrow(), true, json -> {}));
   }
 
   private CompletableFuture<Response> putBatch(Request request) {

@@ -14,6 +14,7 @@ import io.lumen.client.RecordList;
 import io.lumen.outage.PrefixCounts;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Limits;
+import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.WriterTimes;
 import io.netty.buffer.ByteBufUtil;
@@ -266,7 +267,7 @@ final class RecordJson {
       json.writeFieldName(SEQUENCE);
       json.writeString(Long.toString(sequence));
       if (hasValues) {
-        writeBase64(json, VALUE_BASE64, sliceValue(records, index));
+        writeValue(json, records, index);
       }
       json.writeFieldName(RECEIVED_AT);
       json.writeNumber(records.getReceiveTime(index));
@@ -282,11 +283,20 @@ final class RecordJson {
       json.writeStartObject();
       writeVersionFields(json, records, index);
       if (records.getSequence(index) != Records.ABSENT) {
-        writeBase64(json, VALUE_BASE64, sliceValue(records, index));
+        writeValue(json, records, index);
       }
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  private static void writeValue(JsonGenerator json, RecordList records, int index)
+      throws IOException {
+    if (records.isConflict(index)) {
+      json.writeStringField("outcome", Outcome.CONFLICT.name());
+    } else {
+      writeBase64(json, VALUE_BASE64, sliceValue(records, index));
+    }
   }
 
   static void writeVersionFields(JsonGenerator json, RecordList records, int index)

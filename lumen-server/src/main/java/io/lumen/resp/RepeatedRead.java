@@ -56,7 +56,7 @@ final class RepeatedRead {
 
   private void finishRead(ReadResult read, Collection<Run> commandRuns, OverlappedWrites writes) {
     RecordList stored = read.records();
-    failure = read.findFailure(0, keys.size());
+    failure = read.findVersionFailure(0, keys.size());
     if (failure == null
         && commandRuns.stream().distinct().anyMatch(run -> hasWritten(run, stored))) {
       failure =

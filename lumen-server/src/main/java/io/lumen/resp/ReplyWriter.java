@@ -6,6 +6,8 @@ import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.gateway.WriteResult;
+import io.lumen.protocol.ConflictMarkers;
+import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -156,7 +158,12 @@ final class ReplyWriter {
         Records.getKeyLength(source, offset));
   }
 
+  /** Writes an error for a conflict, because a client would take a simple string for the value. */
   ReplyWriter writeValue(RecordList records, int index) {
+    if (records.isConflict(index)) {
+      writeError(Outcome.CONFLICT + " " + ConflictMarkers.DESCRIPTION);
+      return this;
+    }
     ByteBuffer source = records.getBuffer();
     int offset = records.getOffset(index);
     int valueOffset = offset + Records.HEADER_BYTES + Records.getKeyLength(source, offset);

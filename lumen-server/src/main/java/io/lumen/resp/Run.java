@@ -155,7 +155,7 @@ final class Run {
   @Nullable RepeatedRead findOutdatedKeys(
       int recordCount, KeyOrder keyOrder, OverlappedWrites writes) {
     int endIndex = repliedCount + recordCount;
-    if (result == null || result.findFailure(repliedCount, endIndex) != null) {
+    if (result == null || result.findVersionFailure(repliedCount, endIndex) != null) {
       return null;
     }
     RepeatedRead read = null;
@@ -246,7 +246,7 @@ final class Run {
       Command command, int first, int end, int maxResultBytes, ReplyWriter writer) {
     ReadResult read = Objects.requireNonNull(result);
     LumenException failure =
-        nextCommandFailure != null ? nextCommandFailure : read.findFailure(first, end);
+        nextCommandFailure != null ? nextCommandFailure : read.findVersionFailure(first, end);
     nextCommandFailure = null;
     if (failure != null) {
       writer.writeFailure(failure);
@@ -282,7 +282,7 @@ final class Run {
       long sequence = source.getSequence(sourceIndex);
       if (sequence == Records.ABSENT) {
         writer.writeNull(hasSequence ? '*' : '$');
-      } else if (hasSequence) {
+      } else if (hasSequence && !source.isConflict(sourceIndex)) {
         writer.writeArrayHeader(2).writeDecimal(sequence).writeValue(source, sourceIndex);
       } else {
         writer.writeValue(source, sourceIndex);

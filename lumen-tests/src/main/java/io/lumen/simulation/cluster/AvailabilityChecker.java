@@ -12,21 +12,17 @@ import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
-import io.lumen.ring.Ring;
 import io.lumen.routing.ReadResult;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 
 /**
  * Checks that a record fails only for a cause at its own homes, whatever else is in its request.
@@ -44,9 +40,6 @@ public final class AvailabilityChecker implements NodeListener {
 
   /** A table with less free memory than this may refuse a record that grows. */
   private static final long MIN_FREE_BYTES = 1 << 20;
-
-  private static final Set<Member.Transition> ABSENT_TRANSITIONS =
-      EnumSet.of(Member.Transition.LOST, Member.Transition.EVICTING);
 
   private final SimulatedCluster cluster;
   private final NodeHealth health;
@@ -170,7 +163,10 @@ public final class AvailabilityChecker implements NodeListener {
     }
 
     void checkFailure(int index, Outcome outcome) {
-      if (!isStarted || !health.isHealthySince(gateway, sinceNanos)) {
+      // CheckedRequests checks the cause of a CONFLICT, and ReplicaChecker that it ends.
+      if (outcome == Outcome.CONFLICT
+          || !isStarted
+          || !health.isHealthySince(gateway, sinceNanos)) {
         return;
       }
       if (!isAnswered) {
@@ -193,8 +189,8 @@ public final class AvailabilityChecker implements NodeListener {
         }
       }
       boolean needsThirdHome =
-          (!isWrite || set.isMoving())
-              && hasAwaitedHome(set, homeMask, quorum)
+          set.isMoving()
+              && (ReplicaSet.OLD_HOME_MASK & ~homeMask) != 0
               && hasTwoValues(quorum, index);
       if (set.isQuorum(homeMask) && !needsThirdHome) {
         Invariant.AVAILABILITY.check(
@@ -209,21 +205,6 @@ public final class AvailabilityChecker implements NodeListener {
             cluster.getSimulation().getNanos() / 1e9,
             quorum);
       }
-    }
-
-    /**
-     * Returns whether an old home outside {@code homeMask} may still have a vote: it is not being
-     * evicted or replaced, and has not been DOWN for each of {@code coordinators}.
-     */
-    private boolean hasAwaitedHome(ReplicaSet set, int homeMask, List<SimulatedNode> coordinators) {
-      return IntStream.range(0, Ring.RACK_COUNT)
-          .filter(homeIndex -> (homeMask & 1 << homeIndex) == 0)
-          .mapToObj(set.homes()::get)
-          .filter(home -> !ABSENT_TRANSITIONS.contains(home.transition()))
-          .anyMatch(
-              home ->
-                  !coordinators.stream()
-                      .allMatch(it -> health.isDownSince(it, home.diskId(), sinceNanos)));
     }
 
     /** Returns whether two of the homes hold the key's highest version with different values. */

@@ -109,7 +109,7 @@ public final class CheckedRequests {
                   reply -> {
                     List<Long> sequences = new ArrayList<>();
                     for (int index = 0; index < attempts.size(); index++) {
-                      boolean hasFailed = reply.findFailure(index, index + 1) != null;
+                      boolean hasFailed = reply.findVersionFailure(index, index + 1) != null;
                       failedReadCount += hasFailed ? 1 : 0;
                       sequences.add(
                           hasFailed ? FAILED : attempts.get(index).finish(reply.records(), index));
@@ -244,7 +244,19 @@ public final class CheckedRequests {
     }
 
     void fail(Outcome outcome) {
-      failedReadCount++;
+      Meter meter = attempt.meter;
+      Invariant.PORT_READ.check(
+          outcome != Outcome.CONFLICT
+              || meter.versions.stream()
+                  .anyMatch(
+                      it ->
+                          !required.isAbove(it.keyVersion)
+                              && meter.hasSeveralValues(it.keyVersion)),
+          "the read of %s through %s is CONFLICT, but no version from %s on has two values",
+          meter,
+          gateway,
+          required);
+      failedReadCount += outcome == Outcome.CONFLICT ? 0 : 1;
       request.checkFailure(0, outcome);
     }
 
@@ -435,6 +447,9 @@ public final class CheckedRequests {
       if (!version.equals(KeyVersion.NEVER_WRITTEN)) {
         Version answer = meter.identify(records.getBuffer(), records.getOffset(index));
         cluster.getSavedValues().checkValue(savedAtStart, answer, "is read");
+        if (answer.isConflictMarker) {
+          cluster.incrementCounter("reads with CONFLICT");
+        }
       }
       Invariant.P3.check(
           !acknowledgedAtStart.isAbove(version),

@@ -2,12 +2,14 @@ package io.lumen.simulation.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.ring.PartitionRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -19,6 +21,8 @@ public final class Meter {
   final byte[] key;
   final int partition;
   final List<Version> versions = new ArrayList<>();
+
+  private final Map<KeyVersion, Version> conflictMarkers = new HashMap<>();
 
   /** The highest acknowledged version as of each virtual time at which it rose. */
   private final TreeMap<Long, KeyVersion> acknowledgements = new TreeMap<>();
@@ -106,6 +110,18 @@ public final class Meter {
   /** Returns the version that an encoded record holds, and checks that it may be seen. */
   Version identify(ByteBuffer buffer, int offset) {
     KeyVersion keyVersion = KeyVersion.fromRecord(buffer, offset);
+    if (ConflictMarkers.isMarker(buffer, offset)) {
+      Invariant.P7.check(
+          hasSeveralValues(keyVersion),
+          "%s#%s has a conflict without two values",
+          this,
+          keyVersion);
+      Version marker =
+          conflictMarkers.computeIfAbsent(
+              keyVersion, _ -> new Version(this, keyVersion, new byte[0]));
+      marker.isConflictMarker = true;
+      return marker;
+    }
     int valueOffset = offset + Records.HEADER_BYTES + key.length;
     ByteBuffer value = buffer.slice(valueOffset, Records.getValueLength(buffer, offset));
     for (Version version : versions.reversed()) {
@@ -127,6 +143,10 @@ public final class Meter {
     Invariant.V1.check(!findVersions(keyVersion).isEmpty(), "nobody wrote %s#%s", this, keyVersion);
     Invariant.P7.check(false, "%s#%s has a value that nobody wrote", this, keyVersion);
     throw new AssertionError("Unreachable");
+  }
+
+  boolean hasSeveralValues(KeyVersion keyVersion) {
+    return findVersions(keyVersion).stream().filter(Version::mayExist).count() > 1;
   }
 
   /** No home may store a later value for the last version once all homes have held one. */

@@ -52,6 +52,7 @@ final class MirrorTarget {
       Meter meter = source.getMeters().find(records.getKey(index));
       RecordList expected = expectedRecords.get(meter);
       if (meter != null
+          && !records.isConflict(index)
           && (expected == null || records.getVersion(index).isAbove(expected.getVersion(0)))) {
         expectedRecords.put(meter, records.copyRecords(new int[] {index}));
       }

@@ -47,7 +47,6 @@ public enum Mutation {
   GENERATIONS_ARE_EQUAL("protocol.Records", "compareGenerations", 0),
   STALE_IS_SUPERSEDED("storage.RecordApplier", "compareGenerations", 0),
   EARLIER_VALUE_WINS("quorum.ReadVotes", "findMajorityMask", 0),
-  CONFLICT_WAITS_FOR_DOWN_HOME("peer.GossipDirectory", "isDown", 0),
   NO_WRITE_BACK_AFTER_RECOVERY("topology.RecordWriteBack", "prepareAdoption", null),
   JOIN_BEFORE_WRITE_BACK("topology.RingLearner", "delaysJoin", 0),
   NO_GENERATION_LIMIT("storage.RecordApplier", "exceedsGenerationLimit", 0),

@@ -2,12 +2,9 @@ package io.lumen.simulation.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.lumen.membership.NodeInfo;
-import io.lumen.membership.NodeState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * When each node and client was last impaired. It samples the simulated machine and not the fault
@@ -27,9 +24,6 @@ final class NodeHealth {
   /** The epoch of each node, by the time of the first sample that showed it. */
   private final Map<SimulatedNode, TreeMap<Long, Integer>> epochHistories = new HashMap<>();
 
-  /** For each node, since when it has seen each disk as DOWN. */
-  private final Map<SimulatedNode, Map<Long, Long>> downNanosByObserver = new HashMap<>();
-
   NodeHealth(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
@@ -41,7 +35,6 @@ final class NodeHealth {
         lastImpairedNanos.put(node, nowNanos);
       }
       if (node.isRunning()) {
-        sampleDownVerdicts(node, nowNanos);
         int epoch = node.getContext().currentRing.getEpoch();
         if (epoch != getEpochAt(node, nowNanos)) {
           epochHistories.computeIfAbsent(node, _ -> new TreeMap<>()).put(nowNanos, epoch);
@@ -59,22 +52,6 @@ final class NodeHealth {
         .filter(it -> isHealthySince(it, sinceNanos) && cluster.reachesKnownNode(it, sinceNanos))
         .forEach(client -> lastContactNanos.put(client, sinceNanos));
     cluster.getSimulation().schedule(SAMPLE_NANOS, this::startSampling);
-  }
-
-  private void sampleDownVerdicts(SimulatedNode observer, long nowNanos) {
-    Map<Long, Long> previous = downNanosByObserver.getOrDefault(observer, Map.of());
-    downNanosByObserver.put(
-        observer,
-        observer.getNode().getMembership().getView().getNodes().stream()
-            .filter(node -> node.state() == NodeState.DOWN)
-            .collect(
-                Collectors.toMap(
-                    NodeInfo::diskId, it -> previous.getOrDefault(it.diskId(), nowNanos))));
-  }
-
-  boolean isDownSince(SimulatedNode observer, long diskId, long sinceNanos) {
-    return downNanosByObserver.getOrDefault(observer, Map.of()).getOrDefault(diskId, Long.MAX_VALUE)
-        < sinceNanos;
   }
 
   /** Returns whether one process has run since then at full speed, with a working disk. */

@@ -15,6 +15,7 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -234,16 +235,20 @@ public final class ReplicaChecker implements NodeListener {
     }
   }
 
-  /** Checks the values on which the homes have converged. */
+  /** Checks the values that two homes hold. */
   void checkSavedValues() {
     SavedValueChecker checker = cluster.getSavedValues();
-    for (SimulatedNode node : cluster.getRunningNodes()) {
-      StoreContent content = inspect(node);
-      for (Meter meter : cluster.getMeters().getAll()) {
-        Version version = content.versions().get(meter);
-        if (version != null
-            && cluster.getHomes(meter).stream().anyMatch(it -> it.diskId() == content.diskId())) {
-          checker.checkValue(checker.findSavedValue(meter), version, "has spread");
+    Map<SimulatedNode, StoreContent> contents = new HashMap<>();
+    for (Meter meter : cluster.getMeters().getAll()) {
+      List<Version> values =
+          cluster.getHomes(meter).stream()
+              .map(home -> contents.computeIfAbsent(cluster.getNode(home), this::inspect))
+              .map(content -> content.versions().get(meter))
+              .filter(Objects::nonNull)
+              .toList();
+      for (Version value : values) {
+        if (Collections.frequency(values, value) >= ReplicaSet.QUORUM_SIZE) {
+          checker.checkValue(checker.findSavedValue(meter), value, "has spread");
         }
       }
     }
@@ -258,11 +263,21 @@ public final class ReplicaChecker implements NodeListener {
         StoreContent content = contents.computeIfAbsent(cluster.getNode(home), this::inspect);
         versions.add(content.versions().get(meter));
       }
-      if (versions.stream().distinct().count() > 1) {
+      if (versions.stream().distinct().count() > 1 && !isPermanentTie(versions)) {
         return "%s hold %s".formatted(cluster.getHomes(meter), versions);
       }
     }
     return null;
+  }
+
+  /** Returns whether the homes hold one version, as a marker or as values of which no two agree. */
+  private static boolean isPermanentTie(List<@Nullable Version> versions) {
+    List<Version> stored = versions.stream().filter(Objects::nonNull).toList();
+    List<Version> values = stored.stream().filter(it -> !it.isConflictMarker).toList();
+    return stored.size() == versions.size()
+        && stored.stream().map(it -> it.keyVersion).distinct().count() == 1
+        && values.size() < stored.size()
+        && values.stream().distinct().count() == values.size();
   }
 
   /** Returns the sequence in the node's table, durable or not, or -1. */

@@ -6,7 +6,6 @@ import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeState;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.ring.Member;
-import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that homes vote SAVED for one value of a version, and that no other value of a meter's
- * last version follows that one. That holds unless the meter's homes change, one has lost its disk,
- * or one was DOWN since the first write of that version.
+ * last version follows that one. Only a recovery of the meter's partition excuses that.
  */
 final class SavedValueChecker implements NodeListener {
   /** The time and the latest ring at the first attempt to write any value of a version. */
@@ -76,6 +74,7 @@ final class SavedValueChecker implements NodeListener {
   void checkValue(@Nullable Version saved, Version observed, String occasion) {
     if (saved != null
         && !saved.equals(observed)
+        && !observed.isConflictMarker
         && saved.keyVersion.equals(observed.keyVersion)
         && observed.keyVersion.equals(observed.meter.getLastVersion())) {
       Invariant.SAVED_VALUE.check(
@@ -83,15 +82,13 @@ final class SavedValueChecker implements NodeListener {
     }
   }
 
-  /** Returns whether a fault since the first write of its version lets another value win. */
+  /** Returns whether a recovery since the first write of its version lets another value win. */
   boolean mayBeReplaced(Version saved) {
-    FirstWrite first = getFirstWrite(saved);
-    ReplicaSet set = cluster.getRings().getLatest().getReplicaSet(saved.meter.partition);
-    return set.isMoving()
-        || set.hasChangedSince(first.ring().getEpoch())
-        || set.homes().stream()
-            .map(Member::diskId)
-            .anyMatch(it -> wasDownSince(it, first.nanos()) || cluster.getDurability().wasLost(it));
+    int epoch = getFirstWrite(saved).ring().getEpoch();
+    return cluster.getRings().getRingsFrom(epoch).stream()
+        .filter(ring -> ring.getKind() == Ring.Kind.RECOVERY)
+        .flatMap(ring -> ring.getReplicaSet(saved.meter.partition).homes().stream())
+        .anyMatch(home -> home.transition() == Member.Transition.LOST);
   }
 
   FirstWrite getFirstWrite(Version version) {

@@ -18,7 +18,7 @@ record StoreContent(
     List<Version.Row> rows = new ArrayList<>();
     for (Meter meter : meters) {
       Version version = versions.get(meter);
-      if (version != null) {
+      if (version != null && !version.isConflictMarker) {
         rows.add(new Version.Row(version, receiveTimes.getOrDefault(meter, 0L)));
       }
     }

@@ -63,6 +63,9 @@ public final class Version {
   /** Whether an attempt ended as SAVED before its sender wrote a higher version. */
   boolean isSavedByVote;
 
+  /** Whether it stands for a conflict marker, which no client writes. */
+  boolean isConflictMarker;
+
   boolean hasConflictOutcome;
   int attemptCount;
   private int refusalCount;
@@ -143,6 +146,6 @@ public final class Version {
 
   @Override
   public String toString() {
-    return "%s#%s".formatted(meter, keyVersion);
+    return "%s#%s%s".formatted(meter, keyVersion, isConflictMarker ? " (marker)" : "");
   }
 }
