@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
  * earlier receive time. Any record can reach any home at any time, which covers clients' copies,
  * duplicates, write-backs, repair and catch-up. Any number of concurrent reads decide conflicts,
  * each from any records that the homes have ever held, and their REPLACE_VALUES frames stay in
- * flight. One further read runs step by step, and its result is checked.
+ * flight. One further read runs step by step, and its result is checked. No decision depends on a
+ * home being DOWN, so that is no separate state. {@link JointConflictModel} covers ring changes.
  */
 final class ConflictModel {
   enum Design {
@@ -29,14 +30,6 @@ final class ConflictModel {
     /** A read returns its write-back although a home has reported a conflict. */
     CONFLICT_IS_AN_ACKNOWLEDGEMENT,
     CURRENT
-  }
-
-  enum Fault {
-    NONE,
-    /** The last home is reported DOWN, but any of its messages may still arrive. */
-    DOWN,
-    /** The same, and a new disk replaces it with a copy of the other two. */
-    LOST_DISK
   }
 
   enum Violation {
@@ -59,7 +52,7 @@ final class ConflictModel {
   private static final int NO_VOTE = 7;
   private static final int HOME_COUNT = 3;
   private static final int ALL_HOMES = 0b111;
-  private static final int LAST_HOME = 0b100;
+
   private static final int NO_VOTES = 0x070707;
   private static final int MAX_READ_COUNT = 3;
 
@@ -69,7 +62,7 @@ final class ConflictModel {
    * @param histories the set of records that each home has held
    * @param replacements the set of values in REPLACE_VALUES frames
    */
-  private record State(int homes, int histories, int replacements, boolean isDiskNew, Read read) {}
+  private record State(int homes, int histories, int replacements, Read read) {}
 
   /**
    * The checked read.
@@ -91,29 +84,27 @@ final class ConflictModel {
   private record Decision(Action action, int record, boolean isReturned) {}
 
   private final Design design;
-  private final Fault fault;
+
   private final int valueCount;
   private final Set<State> states = new HashSet<>();
   private final ArrayDeque<State> queue = new ArrayDeque<>();
   private final Set<Integer> checkedHomes = new HashSet<>();
   private final Set<Violation> violations = EnumSet.noneOf(Violation.class);
 
-  ConflictModel(Design design, Fault fault, int valueCount) {
+  ConflictModel(Design design, int valueCount) {
     this.design = design;
-    this.fault = fault;
+
     this.valueCount = valueCount;
   }
 
   Set<Violation> findViolations() {
-    addState(new State(0, 0x010101, 0, false, null));
+    addState(new State(0, 0x010101, 0, null));
     while (!queue.isEmpty()) {
       State state = queue.remove();
       deliverRecords(state);
       decideConflicts(state);
       advanceRead(state);
-      if (fault == Fault.LOST_DISK && !state.isDiskNew) {
-        replaceDisk(state);
-      }
+
       if (checkedHomes.add(state.homes)) {
         checkLiveness(state.homes);
       }
@@ -144,12 +135,7 @@ final class ConflictModel {
       violations.add(Violation.SAVED_VALUE_REPLACED);
     }
     int histories = state.histories | ((1 << merged) << (Byte.SIZE * home));
-    return new State(
-        setByte(state.homes, home, merged),
-        histories,
-        state.replacements,
-        state.isDiskNew,
-        state.read);
+    return new State(setByte(state.homes, home, merged), histories, state.replacements, state.read);
   }
 
   private int merge(int stored, int record, boolean isReplacement) {
@@ -168,13 +154,13 @@ final class ConflictModel {
         for (int third : listPossibleVotes(state, 2)) {
           int votes = first | (second << Byte.SIZE) | (third << (2 * Byte.SIZE));
           if (hasQuorum(votes)) {
-            Decision decision = decide(votes, fault == Fault.NONE ? 0 : LAST_HOME);
+            Decision decision = decide(votes);
             replacements |= decision.action == Action.REPLACE ? 1 << decision.record : 0;
           }
         }
       }
     }
-    addState(new State(state.homes, state.histories, replacements, state.isDiskNew, state.read));
+    addState(new State(state.homes, state.histories, replacements, state.read));
   }
 
   private static List<Integer> listPossibleVotes(State state, int home) {
@@ -186,7 +172,7 @@ final class ConflictModel {
   }
 
   /** Mirrors {@link ReadRound}, and uses the production {@link ConflictPolicy#selectAction}. */
-  private Decision decide(int votes, int absentMask) {
+  private Decision decide(int votes) {
     int voteMask = findMask(home -> getByte(votes, home) != NO_VOTE);
     int newest = LOWER;
     for (int home = 0; home < HOME_COUNT; home++) {
@@ -228,7 +214,7 @@ final class ConflictModel {
       }
     }
     if (hasQuorum(read.votes)) {
-      Decision decision = decide(read.votes, fault == Fault.NONE ? 0 : LAST_HOME);
+      Decision decision = decide(read.votes);
       if (isQuorum(findHolders(read.votes, decision.record))) {
         checkResult(state, decision.record, false);
       }
@@ -274,7 +260,7 @@ final class ConflictModel {
   }
 
   private void addRead(State state, Read read) {
-    addState(new State(state.homes, state.histories, state.replacements, state.isDiskNew, read));
+    addState(new State(state.homes, state.histories, state.replacements, read));
   }
 
   /** A value that is not SAVED when it is returned could lose to one that is SAVED later. */
@@ -292,42 +278,28 @@ final class ConflictModel {
     }
   }
 
-  /** The epoch fence ends every read and every frame in flight. */
-  private void replaceDisk(State state) {
-    int copy = selectNewest(getByte(state.homes, 0), getByte(state.homes, 1));
-    int homes = setByte(state.homes, 2, copy);
-    if (findQuorumVersion(homes) < findQuorumVersion(state.homes)) {
-      violations.add(Violation.STALE_READ);
-    }
-    int histories = 0;
-    for (int home = 0; home < HOME_COUNT; home++) {
-      histories = setByte(histories, home, 1 << getByte(homes, home));
-    }
-    addState(new State(homes, histories, 0, true, null));
-  }
-
   private void checkLiveness(int homes) {
-    checkProgress(homes, ALL_HOMES, 0);
+    checkProgress(homes, ALL_HOMES);
     for (int home = 0; home < HOME_COUNT; home++) {
       int liveMask = ALL_HOMES & ~(1 << home);
-      checkProgress(homes, liveMask, 1 << home);
+
       int first = getByte(homes, (home + 1) % HOME_COUNT);
       int second = getByte(homes, (home + 2) % HOME_COUNT);
       if (first == second || !isValue(first) || !isValue(second)) {
-        checkProgress(homes, liveMask, 0);
+        checkProgress(homes, liveMask);
       }
     }
   }
 
   /** Reads from the homes of {@code liveMask} with no other traffic, and then pulls the result. */
-  private void checkProgress(int initialHomes, int liveMask, int absentMask) {
+  private void checkProgress(int initialHomes, int liveMask) {
     int homes = initialHomes;
     for (int readIndex = 0; readIndex < MAX_READ_COUNT; readIndex++) {
       int votes = NO_VOTES;
       for (int home = 0; home < HOME_COUNT; home++) {
         votes = (liveMask & 1 << home) == 0 ? votes : setByte(votes, home, getByte(homes, home));
       }
-      Decision decision = decide(votes, absentMask);
+      Decision decision = decide(votes);
       for (int home = 0; home < HOME_COUNT && decision.action != Action.TIE; home++) {
         int merged =
             merge(getByte(homes, home), decision.record, decision.action == Action.REPLACE);

@@ -10,6 +10,7 @@ import io.lumen.peer.PeerLinks;
 import io.lumen.peer.StepQueue.Urgency;
 import io.lumen.peer.VotingState;
 import io.lumen.protocol.ConflictRule;
+import io.lumen.protocol.Versions;
 import io.lumen.repair.Fingerprinter.Scope;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
@@ -78,6 +79,7 @@ public final class CatchUp {
   private final BackgroundBudget budget;
   private final RandomGenerator hashKeySource;
   private final CopyStepCounter copySteps;
+  private final ConflictWriter conflictWriter;
   private final List<Task> tasks = new ArrayList<>();
   private int plannedPartitionCount;
   private int copiedEpoch;
@@ -101,6 +103,7 @@ public final class CatchUp {
     this.minSplitRecordCount = minSplitRecordCount;
     this.progressListener = progressListener;
     copySteps = new CopyStepCounter(context);
+    conflictWriter = new ConflictWriter(context);
     budget = context.store.createBackgroundBudget();
   }
 
@@ -508,29 +511,38 @@ public final class CatchUp {
     public @Nullable ConflictRule findConflictRule(long sourceDiskId) {
       if (nextCopy != null) {
         return ConflictRule.PREFER_INCOMING;
-      } else if (!isCopy || requiresDecisions(sourceDiskId)) {
-        return null;
       }
-      return !ReplicaSet.isOldHome(replicaSet.findHome(sourceDiskId)) && prefersOldHomes(replicaSet)
-          ? ConflictRule.PREFER_STORED
-          : ConflictRule.EARLIER_RECEIVE_TIME;
+      return keepsStoredValues(sourceDiskId) ? null : ConflictRule.EARLIER_RECEIVE_TIME;
+    }
+
+    /** Only a recovery that has lost two old homes, or can store no marker, selects by time. */
+    boolean keepsStoredValues(long sourceDiskId) {
+      return !isRecovery()
+          || (prefersOldHomes(replicaSet)
+              && (context.currentRing.getFeatureLevel() >= Versions.LEVEL_5
+                  || !ReplicaSet.isOldHome(replicaSet.findHome(sourceDiskId))));
     }
 
     @Override
-    public boolean requiresDecisions(long sourceDiskId) {
-      return isCopy
-          && findResolverLinks() != null
-          && ReplicaSet.isOldHome(replicaSet.findHome(sourceDiskId));
+    public @Nullable ConflictWriter findCopyWriter(long sourceDiskId) {
+      boolean isNewHome = !ReplicaSet.isOldHome(replicaSet.findHome(context.getDiskId()));
+      return isNewHome
+              && nextCopy == null
+              && keepsStoredValues(sourceDiskId)
+              && ReplicaSet.isOldHome(replicaSet.findHome(sourceDiskId))
+          ? conflictWriter
+          : null;
     }
 
     /** A recovery may lack the quorum for a read, and an adoption is followed by its copy. */
     @Override
     public @Nullable LinkPool findResolverLinks() {
-      boolean isRecovery =
-          isCopy
-              && Objects.requireNonNull(context.currentRing.getRing()).getKind()
-                  == Ring.Kind.RECOVERY;
-      return nextCopy == null && !isRecovery ? links.getPool() : null;
+      return nextCopy == null && !isRecovery() ? links.getPool() : null;
+    }
+
+    boolean isRecovery() {
+      return isCopy
+          && Objects.requireNonNull(context.currentRing.getRing()).getKind() == Ring.Kind.RECOVERY;
     }
 
     /** A copy must create a third replica, and a catch-up first uses the recovery reserve. */

@@ -1,11 +1,13 @@
 package io.lumen.repair;
 
 import io.lumen.client.RecordList;
+import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
 import io.lumen.network.Link;
 import io.lumen.network.LinkPool;
 import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSink;
-import io.lumen.protocol.ConflictRule;
+import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
@@ -14,39 +16,56 @@ import io.lumen.quorum.Coordinator;
 import io.lumen.quorum.HomeGroup;
 import io.lumen.quorum.ReadRound;
 import io.lumen.quorum.Round;
+import io.lumen.quorum.TieVotes;
+import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
-import io.lumen.storage.Admission;
-import io.lumen.storage.WriteResult;
+import io.lumen.ring.Ring;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads keys for which a pull has met a second value of the stored version. The read asks all
  * homes, and gives them the value that wins. What it cannot decide is left to the audit.
+ *
+ * <p>Invariant: no copy creates a majority. In a tie, the only new home takes the record of the
+ * home that it replaces. Otherwise it stores a conflict marker once the third home is absent.
+ * {@code JointConflictModel} checks that.
  */
 final class ConflictResolver implements ReadRound.RecordListener {
+
   private final NodeContext context;
   private final LinkPool links;
   private final HomeGroup homes;
   private final Coordinator coordinator;
   private final RecordList keys;
+  private final @Nullable ConflictWriter copyWriter;
+  private final int epoch;
   private final Consumer<Boolean> completion;
   private final BitSet decidedIndexes = new BitSet();
   private int maxRoundKeyCount = RecordBatch.MAX_RECORDS;
   private int startIndex;
   private int endIndex;
 
-  /** {@code completion} gets whether this node holds the winner of every key. */
+  /**
+   * @param copyWriter see {@link Pull.Owner#findCopyWriter}
+   * @param completion gets whether this node holds a record that it may keep for every key
+   */
   ConflictResolver(
       NodeContext context,
       LinkPool links,
       ReplicaSet set,
       RecordList keys,
+      @Nullable ConflictWriter copyWriter,
       Consumer<Boolean> completion) {
     this.context = context;
     this.links = links;
     this.keys = keys;
+    this.copyWriter = copyWriter;
+    epoch = context.currentRing.getEpoch();
     this.completion = completion;
     homes = new HomeGroup(context.scheduler, links, set, context.getDiskId(), context.pacer);
     coordinator =
@@ -93,14 +112,53 @@ final class ConflictResolver implements ReadRound.RecordListener {
         < 0) {
       return; // A ring change has ended the pull.
     }
-    var record = new ByteSink();
-    Records.appendCopy(record, buffer, offset);
-    RecordBatch batch = new RecordBatch().wrapRecords(record.toBuffer());
-    var results = new WriteResult[1];
-    context.store.admit(batch, Admission.Purpose.RECOVERY, ConflictRule.PREFER_INCOMING);
-    context.store.writeAdmitted(batch, false, results);
-    context.committer.requestCommit();
-    decidedIndexes.set(startIndex + index, results[0] != WriteResult.REFUSED);
+    decidedIndexes.set(startIndex + index, ConflictWriter.replaceValue(context, buffer, offset));
+  }
+
+  @Override
+  public void onTie(int index, TieVotes votes) {
+    if (copyWriter == null || context.currentRing.getEpoch() != epoch) {
+      return;
+    }
+    ByteBuffer buffer = votes.getBuffer();
+    int replacedMask = ReplicaSet.OLD_HOME_MASK & ~homes.getReplicaSet().newHomeMask();
+    int replacedOffset = votes.findOffset(Integer.numberOfTrailingZeros(replacedMask));
+    int highestOffset = findHighestOffset(votes);
+    if (Integer.bitCount(replacedMask) == 1 && replacedOffset >= 0) {
+      onWinningValue(index, buffer, replacedOffset);
+    } else if (ConflictMarkers.isMarker(buffer, highestOffset) || isThirdHomeAbsent(votes)) {
+      decidedIndexes.set(startIndex + index, copyWriter.storeMarker(buffer, highestOffset));
+    }
+  }
+
+  private boolean isThirdHomeAbsent(TieVotes votes) {
+    return IntStream.range(0, Ring.RACK_COUNT)
+        .allMatch(
+            it -> votes.findOffset(it) >= 0 || isAbsent(homes.getReplicaSet().homes().get(it)));
+  }
+
+  /** Prefers a marker, and then the earliest time, so that no cut-off omits the version. */
+  private static int findHighestOffset(TieVotes votes) {
+    ByteBuffer buffer = votes.getBuffer();
+    return IntStream.range(0, Ring.RACK_COUNT)
+        .mapToObj(votes::findOffset)
+        .filter(offset -> offset >= 0)
+        .min(
+            Comparator.comparing((Integer offset) -> !ConflictMarkers.isMarker(buffer, offset))
+                .thenComparingLong(offset -> Records.getReceiveTime(buffer, offset)))
+        .orElseThrow();
+  }
+
+  /** A removal must end although the leaving home answers nothing but heartbeats. */
+  private boolean isAbsent(Member home) {
+    NodeInfo node = context.directory.getView().find(home.diskId());
+    return switch (home.transition()) {
+      case LOST, EVICTING, REPLACED -> true;
+      case REMOVING ->
+          context.directory.isDown(home.diskId())
+              || (node != null && node.state() == NodeState.SLOW);
+      default -> context.directory.isDown(home.diskId());
+    };
   }
 
   @Override

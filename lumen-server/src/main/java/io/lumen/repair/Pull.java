@@ -92,11 +92,12 @@ final class Pull {
     }
 
     /**
-     * Returns whether a step that meets two values is repeated until this node holds the winner.
-     * Otherwise a new home could complete a majority for the value that was not saved.
+     * Returns the writer of a new home's copy, or null for any other pull. A step that meets two
+     * values is then repeated until this node holds a record that completes no majority for an
+     * unsaved value.
      */
-    default boolean requiresDecisions(long sourceDiskId) {
-      return false;
+    default @Nullable ConflictWriter findCopyWriter(long sourceDiskId) {
+      return null;
     }
 
     /** Returns the link to the third home, if it may confirm the refused records of a source. */

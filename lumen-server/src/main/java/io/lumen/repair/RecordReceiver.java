@@ -124,7 +124,7 @@ final class RecordReceiver {
                 conflictKeys,
                 isDecided ->
                     completion.accept(
-                        isStored && (isDecided || !owner.requiresDecisions(sourceDiskId))));
+                        isStored && (isDecided || owner.findCopyWriter(sourceDiskId) == null)));
     if (isFull && refused != null) {
       refused.confirmVersions(
           isConfirmed -> {
@@ -138,10 +138,14 @@ final class RecordReceiver {
   }
 
   private void resolveConflicts(RecordList keys, Consumer<Boolean> continuation) {
-    if (resolverLinks == null || keys.size() == 0) {
+    ConflictWriter copyWriter = owner.findCopyWriter(sourceDiskId);
+    if (keys.size() == 0) {
       continuation.accept(true);
+    } else if (resolverLinks == null) {
+      continuation.accept(copyWriter != null && copyWriter.storeMarkers(keys));
     } else {
-      new ConflictResolver(context, resolverLinks, replicaSet, keys, continuation).start();
+      new ConflictResolver(context, resolverLinks, replicaSet, keys, copyWriter, continuation)
+          .start();
     }
   }
 

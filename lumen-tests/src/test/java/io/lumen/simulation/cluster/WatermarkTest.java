@@ -106,6 +106,27 @@ class WatermarkTest extends RawRecordFixture {
   }
 
   @Test
+  void undecidedKeyHoldsNoWatermarkBack() {
+    startCluster(3);
+    byte[] key = createRecords(0, 1, 1).getKey(0);
+    getNode(2).kill();
+    storeRecords(getNode(0), new RecordList().add(key, 1, new byte[] {0}));
+    storeRecords(getNode(1), new RecordList().add(key, 1, new byte[] {1}));
+
+    long commit = getNode(1).getContext().store.getDurableCommit();
+
+    runForSeconds(3 * ROUND_SECONDS);
+
+    Watermark watermark =
+        getNode(0)
+            .getContext()
+            .watermarks
+            .findWatermark(getNode(1).getDiskId(), List.of(PartitionRange.ALL));
+    assertThat(watermark.sourceCommit()).isGreaterThanOrEqualTo(commit);
+    assertThat(inspectRecord(getNode(0), key).getValue(0)).containsExactly(0);
+  }
+
+  @Test
   void digestsFindARecordBelowAWrongWatermark() {
     startCluster(3);
     RecordList records = createRecords(0, 1, 1);

@@ -1,0 +1,122 @@
+package io.lumen.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lumen.client.RecordList;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Versions;
+import io.lumen.simulation.FrameRule;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ring changes while node 0 and node 1 hold the saved value, and node 2 an earlier one. */
+class ConflictCopyTest extends RecoveryFixture {
+  private static final long SEQUENCE = 7;
+
+  private final List<byte[]> keys =
+      IntStream.range(0, 20).mapToObj(index -> ("#tie-" + index).getBytes(UTF_8)).toList();
+  private final RecordList saved = createRecords(keys, SEQUENCE, "saved");
+  private final RecordList earlier = createRecords(keys, SEQUENCE, "earlier");
+
+  /** Returns the rules that stop repair. */
+  private List<FrameRule> storeConflict() {
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules =
+        cluster.getNodes().stream()
+            .flatMap(it -> holds.drop(it, FrameType.GET_DIGESTS).stream())
+            .toList();
+    storeRecords(getNode(2), earlier);
+    runForSeconds(2);
+    storeRecords(getNode(0), saved);
+    storeRecords(getNode(1), saved);
+    return rules;
+  }
+
+  private void assertUndecided(SimulatedNode newHome) {
+    assertThat(keys).allMatch(key -> isMarker(newHome, key));
+    assertNodeHolds(getNode(1), saved);
+    assertNodeHolds(getNode(2), earlier);
+  }
+
+  @Test
+  void replacementOfALostDiskStoresAMarkerUntilTheNextVersion() {
+    startCluster(3);
+    List<FrameRule> rules = storeConflict();
+
+    eraseAndRestart(getNode(0));
+    assertWithinSeconds(30, () -> cluster.isVotingInLatestRing(getNode(0)));
+    new FrameHolds(cluster).release(rules);
+    runForSeconds(300);
+
+    assertUndecided(getNode(0));
+    RecordList next = createRecords(keys, SEQUENCE + 1, "next");
+    saveRecords(next);
+    runForSeconds(1);
+    assertHomesHold(next);
+  }
+
+  @Test
+  void replacementBelowLevel5WaitsForTheNextVersion() {
+    startClusterAtLevel(3, Versions.GENERATION_LEVEL);
+    storeConflict();
+
+    eraseAndRestart(getNode(0));
+    runForSeconds(20);
+
+    assertThat(getRing().isStable()).isFalse();
+    assertNodeHolds(getNode(1), saved);
+    saveRecords(createRecords(keys, SEQUENCE + 1, "next"));
+    assertWithinSeconds(30, () -> getRing().isStable() && cluster.isVotingInLatestRing(getNode(0)));
+  }
+
+  /** The joiner meets both values, and node 0, which could decide, stays a home. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void joinerTakesTheValueOfTheHomeThatItReplaces(int replacedIndex) {
+    startCluster(3);
+    List<FrameRule> rules = storeConflict();
+    SimulatedNode joiner = cluster.addNode(getNode(replacedIndex).getRack());
+    cluster.getNetwork().partition(List.of(joiner.getAddress()), List.of(getNode(0).getAddress()));
+
+    joiner.start();
+    assertWithinSeconds(60, () -> getRing().isStable() && getRing().getMembers().size() == 4);
+
+    List<byte[]> movedKeys = keys.stream().filter(it -> listHomes(it).contains(joiner)).toList();
+    assertThat(movedKeys).isNotEmpty();
+    assertNodeHolds(
+        joiner, createRecords(movedKeys, SEQUENCE, replacedIndex == 1 ? "saved" : "earlier"));
+    cluster.getNetwork().heal();
+    new FrameHolds(cluster).release(rules);
+    runForSeconds(300);
+    assertHomesHold(saved);
+  }
+
+  /** Rack 0 has most of the members, so that its loss needs a recovery. */
+  @Test
+  void recoveryThatLosesOneHomeSelectsNoValue() {
+    startCluster(3);
+    List<SimulatedNode> lostNodes =
+        List.of(getNode(0), cluster.addNode("rack-0"), cluster.addNode("rack-0"));
+    lostNodes.stream().skip(1).forEach(SimulatedNode::start);
+    cluster.waitUntilStable();
+    storeRecords(getNode(2), earlier);
+    runForSeconds(2);
+    storeRecords(getNode(1), saved);
+
+    lostNodes.forEach(this::eraseAndRestart);
+    cluster.getOperator().recover();
+    cluster.waitUntilStable();
+
+    keys.forEach(key -> assertThat(isMarker(listHomes(key).getFirst(), key)).isTrue());
+    assertNodeHolds(getNode(1), saved);
+    assertNodeHolds(getNode(2), earlier);
+  }
+
+  private boolean isMarker(SimulatedNode home, byte[] key) {
+    return inspectRecord(home, key).isConflict(0);
+  }
+}
