@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,5 +35,36 @@ class MirrorWriterTest {
         .processRecords(records);
 
     assertThat(messages).filteredOn(it -> it.startsWith("CONFLICT")).hasSize(records.size());
+  }
+
+  @Test
+  void reportsAndSkipsAConflictOfTheSource() throws InterruptedException {
+    var marker = new ByteSink();
+    ConflictMarkers.append(
+        marker, new RecordList().add("tied".getBytes(UTF_8), 7, new byte[1]).getBuffer(), 0);
+    var records = new RecordList();
+    records.addRecord(marker.getBuffer(), 0);
+    records.add("other".getBytes(UTF_8), 1, new byte[1]);
+    List<String> messages = new ArrayList<>();
+    List<RecordList> writes = new ArrayList<>();
+    var conflictCount = new LongAdder();
+
+    new MirrorWriter(
+            page -> {
+              writes.add(page);
+              return Collections.nCopies(page.size(), Outcome.SAVED);
+            },
+            UnaryOperator.identity(),
+            true,
+            new Warnings(messages::add),
+            new LongAdder(),
+            conflictCount)
+        .processRecords(records);
+
+    assertThat(writes).hasSize(1);
+    assertThat(writes.getFirst().size()).isEqualTo(1);
+    assertThat(writes.getFirst().getKey(0)).asString(UTF_8).isEqualTo("other");
+    assertThat(messages).singleElement().asString().contains("CONFLICT", "key=tied, version=0:7");
+    assertThat(conflictCount.sum()).isEqualTo(1);
   }
 }

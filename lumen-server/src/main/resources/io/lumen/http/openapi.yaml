@@ -126,6 +126,7 @@ paths:
                         version: {$ref: "#/components/schemas/Version"}
                         time: {$ref: "#/components/schemas/ReceiveTime"}
                         value_base64: {type: string, format: byte}
+                        outcome: {$ref: "#/components/schemas/ValueConflict"}
         "410":
           description: The cursor is older than a recovery. Continue from the new one.
           content:
@@ -491,6 +492,10 @@ components:
     Outcome:
       type: string
       enum: [SAVED, SUPERSEDED, CONFLICT, UNAVAILABLE, OVERLOADED, TIMEOUT, STALE_GENERATION]
+    ValueConflict:
+      type: string
+      description: Replaces value_base64 if the version has two values, and the saved one is unknown.
+      enum: [CONFLICT]
     Error:
       type: object
       required: [error]
@@ -515,13 +520,14 @@ components:
       type: object
       nullable: true
       description: Has key if the key is valid UTF-8, and key_base64 otherwise.
-      required: [sequence, value_base64, received_at]
+      required: [sequence, received_at]
       properties:
         key: {type: string}
         key_base64: {type: string, format: byte}
         generation: {$ref: "#/components/schemas/Generation"}
         sequence: {$ref: "#/components/schemas/Decimal"}
         value_base64: {type: string, format: byte}
+        outcome: {$ref: "#/components/schemas/ValueConflict"}
         received_at: {$ref: "#/components/schemas/ReceiveTime"}
     Status:
       type: object

@@ -142,31 +142,19 @@ class MajorityValueTest extends RawRecordFixture {
   }
 
   @Test
-  void readWaitsForAPausedThirdHome() {
+  void readFailsOnlyWhileTheThirdHomeIsPaused() {
     storeConflict(getNode(0), getNode(1));
     client = getNode(2).getGateway();
     getNode(0).getProcess().pause();
     CompletableFuture<ReadResult> read = startRead(keys);
     runForSeconds(3);
 
+    assertThat(read.getNow(null).failures().values())
+        .hasSize(keys.size())
+        .allMatch(it -> it.getOutcome() == Outcome.CONFLICT);
     getNode(0).getProcess().resume();
-
-    assertThat(listValues(cluster.join(read).getRecordsOrThrow())).isEqualTo(listValues(saved));
-  }
-
-  @ParameterizedTest(name = "isRead={0}")
-  @ValueSource(booleans = {false, true})
-  void earlierValueWinsOnceTheThirdHomeIsDown(boolean isRead) {
-    storeConflict(getNode(0), getNode(1));
-
-    getNode(0).kill();
-
-    if (isRead) {
-      assertThat(listValues(readRecords(keys))).isEqualTo(listValues(earlier));
-    } else {
-      runForSeconds(40);
-    }
-    assertNodeHolds(getNode(1), earlier);
+    runForSeconds(1);
+    assertThat(listValues(readRecords(keys))).isEqualTo(listValues(saved));
   }
 
   /** In a rolling restart, the next home stops as soon as the previous one votes. */
