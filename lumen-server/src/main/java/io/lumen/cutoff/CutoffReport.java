@@ -47,7 +47,7 @@ record CutoffReport(
    * The state of a {@link LocalCutoff}.
    *
    * @param scarceResource what a result does not fit in, or empty
-   * @param failureCause why an attempt cannot compute an exact result, or empty
+   * @param failureCause why an attempt of release 0.4.0 cannot compute a result, or empty
    * @param readingCounts those in the result of each replica set, by its index, while it is closing
    */
   record Entry(

@@ -43,9 +43,6 @@ final class LocalCutoff {
   /** The disks that have served while this run was merging. It needs the answers of each. */
   final Set<Long> refreshSourceDiskIds = new HashSet<>();
 
-  /** Why an attempt of this run cannot compute an exact result, or empty. */
-  String failureCause = "";
-
   /** What the latest page of a result did not fit in, or empty. */
   String scarceResource = "";
 

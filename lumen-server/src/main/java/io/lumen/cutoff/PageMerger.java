@@ -1,6 +1,7 @@
 package io.lumen.cutoff;
 
 import io.lumen.protocol.ByteSink;
+import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
@@ -12,15 +13,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects each key's highest version from the pages of several homes. Among its values, the one of
- * the most homes wins, and then the one that was received first.
+ * Selects each key's highest version from the pages of several homes. The answer is a conflict
+ * marker unless the pages prove which of its values counts.
  *
- * <p>A version is <em>contested</em> if only one voter answers with it, and it is known to have
- * another value after the cut-off's time. If two other voters have answered, it was never
- * acknowledged, and their answers cover every write that was. Otherwise the key is undecided.
- *
- * <p>So is a tie that the third home may have broken with a vote that it no longer has, because it
- * abstains or has overwritten its value with a contested version.
+ * <ul>
+ *   <li>Of two values, one needs two voters.
+ *   <li>A version is <em>contested</em> if only one voter answers with it, and it is known to have
+ *       another value after the cut-off's time. If two other voters have answered, it was never
+ *       acknowledged, and their answers cover every write that was.
+ *   <li>Two voters prove nothing if a home has met such a later value: one of them may have got its
+ *       value only after a higher version, although the writer got CONFLICT.
+ * </ul>
  */
 final class PageMerger {
   /** One value of one version. A key's candidates form a list, by descending version. */
@@ -30,6 +33,10 @@ final class PageMerger {
     int offset;
     int pageMask;
     boolean hasLaterValue;
+
+    /** Whether the conflict space of a home has this very version. */
+    boolean wasRejected;
+
     @Nullable Candidate next;
 
     Candidate(long keyHash, ByteBuffer buffer, int offset, int pageMask) {
@@ -44,6 +51,16 @@ final class PageMerger {
           && buffer.slice(offset, size).equals(other.slice(otherOffset, size));
     }
 
+    boolean isMarker() {
+      return ConflictMarkers.isMarker(buffer, offset);
+    }
+
+    Candidate createMarker() {
+      var marker = new ByteSink();
+      ConflictMarkers.append(marker, buffer, offset);
+      return new Candidate(keyHash, marker.toBuffer(), 0, 0);
+    }
+
     int compareVersion(ByteBuffer other, int otherOffset) {
       return Records.compareIgnoringValues(buffer, offset, other, otherOffset);
     }
@@ -52,7 +69,7 @@ final class PageMerger {
   private final List<Page> pages;
   private final long end;
   private final int voterMask;
-  private final boolean hasAbstention;
+  private final Transfer.Kind kind;
 
   /** Each key's first candidate, in the order of the pages. */
   private final @Nullable Candidate[] candidates;
@@ -61,13 +78,12 @@ final class PageMerger {
   private final int[] slots;
 
   private int keyCount;
-  private boolean hasTie;
-  private byte @Nullable [] undecidedKey;
+  private boolean hasUndecidedKey;
 
-  private PageMerger(List<Page> pages, long end, int voterCount, boolean hasAbstention) {
+  private PageMerger(List<Page> pages, long end, int voterCount, Transfer.Kind kind) {
     this.pages = pages;
     this.end = end;
-    this.hasAbstention = hasAbstention;
+    this.kind = kind;
     voterMask = (1 << voterCount) - 1;
     int maxKeyCount = pages.stream().mapToInt(page -> countRecords(page.records())).sum();
     slots = new int[Integer.highestOneBit(maxKeyCount + 1) * 2];
@@ -83,17 +99,17 @@ final class PageMerger {
   }
 
   /** Returns the merged records before the position {@code end}. */
-  static MergedPage computeResult(List<Page> pages, long end, boolean hasAbstention) {
-    return new PageMerger(pages, end, pages.size(), hasAbstention).mergePages(0, Frame.EMPTY_BODY);
+  static MergedPage computeResult(List<Page> pages, long end) {
+    return new PageMerger(pages, end, pages.size(), Transfer.Kind.COMPUTE_RESULT)
+        .mergePages(0, Frame.EMPTY_BODY);
   }
 
   /** Returns what {@code ownPage} lacks of the merged records, and the others' conflicts. */
-  static MergedPage computeAdditions(
-      List<Page> otherPages, Page ownPage, boolean isOwnPageVoter, boolean hasAbstention) {
+  static MergedPage computeAdditions(List<Page> otherPages, Page ownPage, Transfer.Kind kind) {
     List<Page> pages = new ArrayList<>(otherPages);
     pages.add(ownPage);
-    int voterCount = isOwnPageVoter ? pages.size() : otherPages.size();
-    var merger = new PageMerger(pages, ownPage.end(), voterCount, hasAbstention);
+    int voterCount = kind == Transfer.Kind.REFRESH_OPEN ? pages.size() : otherPages.size();
+    var merger = new PageMerger(pages, ownPage.end(), voterCount, kind);
     var conflicts = new ByteSink();
     otherPages.forEach(page -> conflicts.put(page.conflicts()));
     return merger.mergePages(1 << otherPages.size(), conflicts.toBuffer());
@@ -105,24 +121,30 @@ final class PageMerger {
       addRecords(pages.get(pageIndex), 1 << pageIndex);
     }
     boolean hasSingleVoterAnswer = hasSingleVoterAnswer();
-    if (hasSingleVoterAnswer) {
-      for (Page page : pages) {
-        ByteBuffer entries = page.laterVersions();
-        for (int offset = 0; offset < entries.limit(); offset += LaterVersions.ENTRY_BYTES) {
-          markLaterValue(entries, offset);
-        }
-        markConflicts(page.conflicts());
+    for (Page page : pages) {
+      ByteBuffer entries = hasSingleVoterAnswer ? page.laterVersions() : Frame.EMPTY_BODY;
+      for (int offset = 0; offset < entries.limit(); offset += LaterVersions.ENTRY_BYTES) {
+        markLaterValue(entries, offset);
       }
+      markConflicts(page.conflicts());
     }
     var merged = new ByteSink(pages.isEmpty() ? 0 : pages.getFirst().records().limit());
+    List<byte[]> markedKeys = new ArrayList<>();
     for (int index = 0; index < keyCount; index++) {
       Candidate winner = selectAnswer(candidates[index]);
-      if (winner != null && (winner.pageMask & omittedPageMask) == 0) {
-        Records.appendCopy(merged, winner.buffer, winner.offset);
+      // A refresh leaves a key with a marker to the closing.
+      if (winner == null
+          || (winner.pageMask & omittedPageMask) != 0
+          || (kind == Transfer.Kind.REFRESH_OPEN && winner.isMarker())) {
+        continue;
+      }
+      Records.appendCopy(merged, winner.buffer, winner.offset);
+      if (winner.isMarker()) {
+        markedKeys.add(Records.copyKey(winner.buffer, winner.offset));
       }
     }
     return new MergedPage(
-        end, merged.toBuffer(), conflicts, hasTie, hasSingleVoterAnswer, undecidedKey);
+        end, merged.toBuffer(), conflicts, hasSingleVoterAnswer, hasUndecidedKey, markedKeys);
   }
 
   /** The homes list mostly equal records in the same order, which then need no hash. */
@@ -224,30 +246,38 @@ final class PageMerger {
       int slot = findSlot(Records.hashKey(conflicts, offset), conflicts, offset);
       Candidate first = slots[slot] == 0 ? null : candidates[slots[slot] - 1];
       for (Candidate it = first; it != null; it = it.next) {
-        it.hasLaterValue |= it.compareVersion(conflicts, offset) <= 0;
+        int order = it.compareVersion(conflicts, offset);
+        it.hasLaterValue |= order <= 0;
+        it.wasRejected |= order == 0;
       }
     }
   }
 
-  /** Returns null if the key has no answer, or is undecided. */
+  /** Returns null if the key has no answer. */
   private @Nullable Candidate selectAnswer(@Nullable Candidate first) {
     int excludedMask = 0;
     for (Candidate next = first; next != null; ) {
       Candidate winner = next;
-      int versionMask = winner.pageMask;
+      boolean isTie = false;
+      int markerMask = next.isMarker() ? next.pageMask : 0;
       for (next = next.next;
           next != null && next.compareVersion(winner.buffer, winner.offset) == 0;
           next = next.next) {
-        versionMask |= next.pageMask;
-        winner = selectValue(winner, next);
+        isTie = true;
+        markerMask |= next.isMarker() ? next.pageMask : 0;
+        winner = isMajorityValue(next) ? next : winner;
       }
-      if (!winner.hasLaterValue || isQuorum(versionMask)) {
-        boolean isTie = versionMask != winner.pageMask && !isQuorum(winner.pageMask);
-        hasTie |= isTie;
-        boolean lacksVote = hasAbstention || (excludedMask & voterMask & ~versionMask) != 0;
-        return isTie && lacksVote ? markUndecided(winner) : winner;
+      if (isQuorum(winner.pageMask & ~markerMask)) {
+        // A copy passes the conflict space on, so the closing applies this rule to it too.
+        return kind == Transfer.Kind.COMPUTE_RESULT && winner.wasRejected
+            ? winner.createMarker()
+            : winner;
+      } else if (isTie || markerMask != 0) {
+        return markUndecided(winner);
+      } else if (!winner.hasLaterValue) {
+        return winner;
       }
-      excludedMask |= versionMask;
+      excludedMask |= winner.pageMask;
       if (!isQuorum(~excludedMask)) {
         return markUndecided(winner);
       }
@@ -255,21 +285,12 @@ final class PageMerger {
     return null;
   }
 
-  /** Returns null, the answer of an undecided key. */
-  private @Nullable Candidate markUndecided(Candidate candidate) {
-    undecidedKey = Records.copyKey(candidate.buffer, candidate.offset);
-    return null;
+  private boolean isMajorityValue(Candidate candidate) {
+    return isQuorum(candidate.pageMask) && !candidate.isMarker();
   }
 
-  private Candidate selectValue(Candidate left, Candidate right) {
-    int order = compareHomeCounts(left.pageMask & voterMask, right.pageMask & voterMask);
-    if (order == 0) {
-      order = Records.compareCopiesWithValues(left.buffer, left.offset, right.buffer, right.offset);
-    }
-    return order > 0 ? left : right;
-  }
-
-  private static int compareHomeCounts(int leftPageMask, int rightPageMask) {
-    return Integer.bitCount(leftPageMask) - Integer.bitCount(rightPageMask);
+  private Candidate markUndecided(Candidate candidate) {
+    hasUndecidedKey = true;
+    return candidate.createMarker();
   }
 }

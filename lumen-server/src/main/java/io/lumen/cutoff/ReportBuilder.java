@@ -38,7 +38,7 @@ final class ReportBuilder {
               local.resultPartitions,
               local.abstentionCause,
               local.scarceResource,
-              local.failureCause,
+              /* failureCause= */ "",
               local.cutoff.storedState() == Cutoff.State.CLOSING
                   ? countReadings(local)
                   : Map.of()));

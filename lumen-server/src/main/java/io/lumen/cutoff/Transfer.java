@@ -7,6 +7,7 @@ import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.Admission.Purpose;
@@ -60,6 +61,7 @@ final class Transfer {
 
   private static final Logger LOG = LoggerFactory.getLogger(Transfer.class);
   private static final long BUSY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long LEVEL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long FULL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final LocalCutoff local;
@@ -206,49 +208,55 @@ final class Transfer {
   private void mergePages(PageFetch current) {
     MergedPage merged = computeMergedPage(current);
     // A copy cannot wait for every rejection, because its ring change may evict the silent home.
-    boolean needsEveryHome =
-        merged.hasTie() || (kind == Kind.COMPUTE_RESULT && merged.hasSingleVoterAnswer());
+    boolean needsEveryHome = kind == Kind.COMPUTE_RESULT && merged.hasSingleVoterAnswer();
     if ((needsEveryHome && quorum.awaitsRunningHome(current))
-        || (merged.undecidedKey() != null && quorum.awaitsDecidingHome(current))) {
+        || (merged.hasUndecidedKey() && quorum.awaitsDecidingHome(current))) {
       return;
     }
     closeFetch();
     quorum.retainHolders(current);
-    // A refresh leaves such a key to the closing.
-    if (merged.undecidedKey() == null || kind == Kind.REFRESH_OPEN) {
+    if (merged.markedKeys().isEmpty()
+        || context.currentRing.getFeatureLevel() >= Versions.LEVEL_5) {
+      merged.markedKeys().forEach(key -> logConflict("Its reads of the cut-off fail", key));
       storeRecords(current, merged);
     } else {
-      reportUndecidedKey(merged.undecidedKey());
+      deferMarker(merged.markedKeys().getFirst());
     }
   }
 
   private MergedPage computeMergedPage(PageFetch current) {
     List<Page> pages = current.getHeldPages();
     long end = findMinEnd(pages, current);
-    boolean hasAbstention = pages.size() < current.getPages().size();
+
     if (kind == Kind.COPY_RESULT) {
-      return new MergedPage(end, pages.getFirst().records(), Frame.EMPTY_BODY, false, false, null);
+      return new MergedPage(
+          end, pages.getFirst().records(), Frame.EMPTY_BODY, false, false, List.of());
     } else if (kind == Kind.COMPUTE_RESULT || pages.isEmpty()) {
-      return PageMerger.computeResult(pages, end, hasAbstention);
+      return PageMerger.computeResult(pages, end);
     }
     Page ownPage = environment.localSource().readRecords(local, current.request, end);
-    return PageMerger.computeAdditions(pages, ownPage, kind == Kind.REFRESH_OPEN, hasAbstention);
+    return PageMerger.computeAdditions(pages, ownPage, kind);
   }
 
-  private void reportUndecidedKey(byte[] key) {
-    LOG.warn(
-        "Too few homes remain to decide between two values of one version: cutoffTime={}, key={}",
-        local.cutoff.time(),
-        LogText.escapeKey(key));
-    String cause =
-        "could not decide between two values of one version in partition %d, and has logged the key"
-            .formatted(Partitions.compute(key));
+  /** A copy cannot wait for the feature level, because a member that it evicts delays that. */
+  private void deferMarker(byte[] key) {
+    logConflict("Below feature level 5, the closing waits, and a new home abstains", key);
     if (kind == Kind.COMPUTE_RESULT) {
-      local.failureCause = cause;
+      context.scheduler.schedule(LEVEL_RETRY_NANOS, this::requestPages);
     } else {
-      environment.cutoffs().abstain(local, cause);
+      String cause =
+          "could not decide between two values of one version in partition %d, and has logged the key";
+      environment.cutoffs().abstain(local, cause.formatted(Partitions.compute(key)));
       requestPages();
     }
+  }
+
+  private void logConflict(String effect, byte[] key) {
+    LOG.warn(
+        "A key has two values of one version. {}: cutoffTime={}, key={}",
+        effect,
+        local.cutoff.time(),
+        LogText.escapeKey(key));
   }
 
   private void storeRecords(PageFetch current, MergedPage merged) {

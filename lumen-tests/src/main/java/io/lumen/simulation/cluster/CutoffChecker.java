@@ -4,6 +4,7 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffList;
 import io.lumen.ring.CutoffSchedule;
@@ -156,7 +157,7 @@ final class CutoffChecker implements NodeListener {
     }
     List<Integer> lackingPartitions = parsePartitions(LACKING_PARTITION, cause);
     List<Integer> undecidedPartitions = parsePartitions(UNDECIDED_PARTITION, cause);
-    if (lackingPartitions.isEmpty() && undecidedPartitions.isEmpty()) {
+    if (lackingPartitions.isEmpty()) {
       return cause.contains("does not fit");
     }
     return lackingPartitions.stream().allMatch(it -> lacksTwoHomes(cutoff, it))
@@ -180,11 +181,11 @@ final class CutoffChecker implements NodeListener {
   }
 
   private boolean mayBeUndecided(Cutoff cutoff, int partition) {
-    History history = getHistory(cutoff.time());
-    boolean hasAbstention =
-        findHomeDiskIds(cutoff.createdEpoch(), partition).stream()
-            .anyMatch(it -> hasAbstained(it, history));
-    return hasConflict(partition, cutoff.time(), !hasAbstention);
+
+    boolean hadEarlierLevel =
+        cluster.getRings().getRingsFrom(cutoff.createdEpoch()).stream()
+            .anyMatch(it -> it.getFeatureLevel() < Versions.LEVEL_5);
+    return hadEarlierLevel && hasConflict(partition, cutoff.time());
   }
 
   private boolean hasRecoveredSince(int epoch) {
@@ -210,9 +211,9 @@ final class CutoffChecker implements NodeListener {
 
   /**
    * Returns whether a version in {@code partition} has two values, one of them not after {@code
-   * time}. With {@code requiresBothSides}, the other one must be after it.
+   * time}.
    */
-  private boolean hasConflict(int partition, long time, boolean requiresBothSides) {
+  private boolean hasConflict(int partition, long time) {
     Stream<SentValue> trackedValues =
         cluster.getMeters().getAll().stream()
             .flatMap(meter -> meter.versions.stream())
@@ -226,9 +227,7 @@ final class CutoffChecker implements NodeListener {
     for (List<SentValue> group : groups) {
       for (SentValue early : group) {
         if (early.minTime() <= time
-            && group.stream()
-                .filter(other -> !other.value().equals(early.value()))
-                .anyMatch(other -> !requiresBothSides || other.maxTime() > time)) {
+            && group.stream().anyMatch(other -> !other.value().equals(early.value()))) {
           return true;
         }
       }
@@ -256,12 +255,17 @@ final class CutoffChecker implements NodeListener {
     }
     Version version = meter.identify(records.getBuffer(), records.getOffset(index));
     Invariant.C1.check(
-        records.getReceiveTime(index) <= time && version.minTime <= time,
+        records.getReceiveTime(index) <= time
+            && (version.isConflictMarker || version.minTime <= time),
         "the cut-off at %d has %s, whose time is %d",
         time,
         version,
         Math.max(records.getReceiveTime(index), version.minTime));
     checkAnswer(time, meter, new Answer(Optional.of(version), records.getReceiveTime(index)));
+    if (version.isConflictMarker) {
+      cluster.incrementCounter("conflicts read of cut-offs");
+      return;
+    }
     CutoffValues.Homes homes = values.getHomes(time, records.getBuffer(), records.getOffset(index));
     for (Version other : meter.findVersions(version.keyVersion)) {
       Invariant.C1.check(
@@ -281,10 +285,7 @@ final class CutoffChecker implements NodeListener {
   private boolean mayKeepLosingValue(long time, Version saved, CutoffValues.Homes homes) {
     SavedValueChecker.FirstWrite first = cluster.getSavedValues().getFirstWrite(saved);
     List<Long> diskIds = findHomeDiskIds(first.ring().getEpoch(), saved.meter.partition);
-    boolean hasTwoHolders = homes.holderDiskIds.size() >= ReplicaSet.QUORUM_SIZE;
-    boolean mayBeReplaced = diskIds.stream().anyMatch(it -> wasDownOrLost(it, first.nanos()));
-    if ((hasTwoHolders && homes.wasLate)
-        || (mayBeReplaced && (hasTwoHolders || saved.minTime <= time))) {
+    if (hasRecoveredSince(first.ring().getEpoch())) {
       return true;
     } else if (toSentValue(saved).maxTime() <= time) {
       return false;

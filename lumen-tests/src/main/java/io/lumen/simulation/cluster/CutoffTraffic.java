@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
+import io.lumen.protocol.Outcome;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffRequest.Kind;
@@ -189,12 +190,16 @@ final class CutoffTraffic {
         router -> router.getCutoffs().readEach(time, keys),
         result -> {
           for (int index = 0; result.isPresent() && index < meters.size(); index++) {
-            if (result.get().findFailure(index, index + 1) == null) {
+            LumenException failure = result.get().findFailure(index, index + 1);
+            if (failure == null || failure.getOutcome() == Outcome.CONFLICT) {
               counters.merge("keys read of cut-offs", 1L, Long::sum);
               checker.checkRecord(time, meters.get(index), result.get().records(), index);
             }
           }
-          isComplete.complete(result.isPresent() && result.get().failures().isEmpty());
+          isComplete.complete(
+              result.isPresent()
+                  && result.get().failures().values().stream()
+                      .allMatch(it -> it.getOutcome() == Outcome.CONFLICT));
         });
     return isComplete;
   }

@@ -69,7 +69,7 @@ public enum Mutation {
   CUTOFF_ATTEMPTS_SHARE_RESULT("cutoff.LocalCutoff", "hasSameAttempt", 1),
   CUTOFF_CLOSES_ON_ONE_HOME("cutoff.ClosingPlanner", "getRequiredHolderCount", 1),
   CUTOFF_FROM_ONE_SOURCE("cutoff.SourceQuorum", "getRequiredSourceCount", 1),
-  CUTOFF_EARLIER_VALUE_WINS("cutoff.PageMerger", "compareHomeCounts", 0),
+  CUTOFF_IGNORES_MAJORITY("cutoff.PageMerger", "isMajorityValue", 0),
   CUTOFF_READ_WITHOUT_RESULT("cutoff.ResultReader", "hasResult", 1),
   CUTOFF_READ_BEFORE_CLOSING("cutoff.ResultReader", "isFinal", 1),
   CUTOFF_FORGETS_CONFLICT("cutoff.OpenRule", "addConflictVersion", null),

@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import static io.lumen.simulation.cluster.CutoffScript.CONFLICT;
 import static io.lumen.simulation.cluster.CutoffScript.KEY;
 import static io.lumen.simulation.cluster.CutoffScript.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,7 +12,6 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
-import io.lumen.ring.CutoffRequest.Kind;
 import io.lumen.simulation.FrameRule;
 import io.lumen.storage.WriteResult;
 import java.time.Instant;
@@ -24,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cut-offs of a key that has two values for one version. Repair is off unless a test starts it. */
 class CutoffConflictTest {
+  private static final String OTHER_KEY = KEY + "-other";
+
   private final CutoffScript script = new CutoffScript();
   private List<FrameRule> repairRules;
 
@@ -31,6 +33,7 @@ class CutoffConflictTest {
   void writeEarlyReading() {
     script.createCutoff();
     script.write(1, -30, "early");
+    script.write(script.client, script.createRecord(OTHER_KEY, 1, -30, "other"));
     repairRules = script.dropRepair();
   }
 
@@ -76,13 +79,14 @@ class CutoffConflictTest {
     closeAndExpect("early");
   }
 
+  /** The homes cannot tell this from a value that the second home got after a higher version. */
   @Test
-  void keepsASavedValueThatOneHomeRejected() {
+  void marksASavedValueThatOneHomeRejected() {
     writeOnlyTo(2, 1, "loser", script.c);
     assertThat(writeOnlyTo(2, 0, "saved", script.a, script.b)).isEqualTo(Outcome.SAVED);
     assertThat(writeOnlyTo(2, 0, "saved", script.a, script.c)).isEqualTo(Outcome.CONFLICT);
 
-    closeAndExpect("saved");
+    assertClosingIsUndecided();
   }
 
   @Test
@@ -114,22 +118,21 @@ class CutoffConflictTest {
   }
 
   @Test
-  void failsIfTheHomeThatCouldDecideIsLost() {
+  void marksTheKeyIfTheHomeThatCouldDecideIsLost() {
     overwriteRejectedValue();
     script.replaceDisk(script.c);
 
     assertClosingIsUndecided();
   }
 
-  /** Expected to fail: passes while this known issue exists. */
   @Test
-  void keepsARejectedValueThatASecondHomeGotAfterAHigherVersion() {
+  void marksARejectedValueThatASecondHomeGotAfterAHigherVersion() {
     assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
     assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.CONFLICT);
     script.write(3, 2, "after");
     assertThat(writeOnlyTo(2, 0, "loser", script.c)).isEqualTo(Outcome.TIMEOUT);
 
-    closeAndExpect("loser");
+    assertClosingIsUndecided();
   }
 
   /** Expected to fail: passes while this known issue exists. */
@@ -216,21 +219,24 @@ class CutoffConflictTest {
 
   @Test
   void keepsARejectedValueIfItsWriterHoldsNoHigherVersion() {
-    assertKeepsLoser(
+    assertMutantReads(
+        "loser",
         Mutation.CUTOFF_TAKES_OVERTAKEN_CONFLICT,
         this::omitsARejectedValueThatItsWriterFollowsWithAHigherVersion);
   }
 
   @Test
-  void keepsARejectedValueIfACopyCountsAsLate() {
-    assertKeepsLoser(
-        Mutation.CUTOFF_TAKES_LATE_COPY, this::omitsARejectedValueWhoseCopyFollowsAHigherVersion);
+  void marksARejectedValueIfACopyCountsAsLate() {
+    assertMutantReads(
+        CONFLICT,
+        Mutation.CUTOFF_TAKES_LATE_COPY,
+        this::omitsARejectedValueWhoseCopyFollowsAHigherVersion);
   }
 
-  private void assertKeepsLoser(Mutation mutation, Runnable execution) {
+  private void assertMutantReads(String expectedValue, Mutation mutation, Runnable execution) {
     mutation.applyDuring(
         () -> assertThatThrownBy(execution::run).isInstanceOf(AssertionError.class));
-    assertThat(script.read()).isEqualTo("loser");
+    assertThat(script.read()).isEqualTo(expectedValue);
   }
 
   @Test
@@ -259,13 +265,14 @@ class CutoffConflictTest {
     assertThat(writeOnlyTo(2, 0, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
   }
 
+  /** The other key of the cut-off is billed. */
   private void assertClosingIsUndecided() {
-    script.runPastTime();
-    assertThat(script.request(Kind.CLOSE)).contains("is failed", "two values of one version");
+    closeAndExpect(CONFLICT);
+    assertThat(script.read(OTHER_KEY)).isEqualTo("other");
   }
 
   @Test
-  void failsIfAContestedVersionHasOverwrittenTheDecidingVote() {
+  void marksTheKeyIfAContestedVersionHasOverwrittenTheDecidingVote() {
     writeTwoValuesBeforeCutoff();
     assertThat(writeOnlyTo(3, 1, "after", script.a, script.b)).isEqualTo(Outcome.SAVED);
     assertThat(writeOnlyTo(3, 0, "contested", script.b, script.c)).isEqualTo(Outcome.CONFLICT);
@@ -274,17 +281,38 @@ class CutoffConflictTest {
   }
 
   @Test
-  void breaksATieIfTheThirdHomeHadNeitherValue() {
+  void waitsForADownThirdHomeBetweenTwoValuesBeforeItsTime() {
+    writeTwoValuesBeforeCutoff();
+    script.write(3, 1, "after");
+    script.c.powerOff();
+
+    script.closeDuring(script.c::start);
+
+    assertThat(script.read()).isEqualTo("saved");
+  }
+
+  @Test
+  void marksATieIfTheThirdHomeIsLost() {
+    writeTwoValuesBeforeCutoff();
+    script.write(3, 1, "after");
+    script.holds.release(repairRules);
+    script.replaceDisk(script.c);
+
+    assertClosingIsUndecided();
+  }
+
+  @Test
+  void marksATieIfTheThirdHomeHadNeitherValue() {
     writeOnlyTo(2, 0, "first", script.a);
     writeOnlyTo(2, 0, "second", script.b);
 
-    closeAndExpect("first");
+    assertClosingIsUndecided();
   }
 
   /** A refresh must not give the losing value a second vote. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void failsIfTheHomeThatCouldDecideAbstains(boolean isRefreshed) {
+  void marksTheKeyIfTheHomeThatCouldDecideAbstains(boolean isRefreshed) {
     exhaustMemoryOfThirdHome();
     writeTwoValuesBeforeCutoff();
     script.write(3, 1, "after");
@@ -322,7 +350,7 @@ class CutoffConflictTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsASupersededValueThatOneVoterRejected(boolean hasWriterTime) {
+  void marksASupersededValueThatOneVoterRejected(boolean hasWriterTime) {
     script.write(2, 1, "after");
     writeOnlyTo(3, 2, "timed out", script.a);
     script.c.powerOff();
@@ -334,13 +362,13 @@ class CutoffConflictTest {
     script.cluster.waitUntilStable();
     script.a.powerOff();
 
-    closeAndExpect("before");
+    assertClosingIsUndecided();
   }
 
   /** All homes reject the value, and the router infers its outcome from its own earlier write. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsASupersededValueThatOvertookAHigherVersion(boolean hasWriterTime) {
+  void marksASupersededValueThatOvertookAHigherVersion(boolean hasWriterTime) {
     script.write(2, 1, "after");
     List<FrameRule> rules =
         script.cluster.getAddresses().stream()
@@ -366,7 +394,7 @@ class CutoffConflictTest {
 
     assertThat(script.cluster.join(higherOutcomes)).containsExactly(Outcome.SAVED);
     assertThat(script.cluster.join(lowerOutcomes)).containsExactly(Outcome.SUPERSEDED);
-    closeAndExpect("before");
+    assertClosingIsUndecided();
   }
 
   private static boolean isReplicationOfSequence(Frame frame, long sequence) {

@@ -15,6 +15,7 @@ import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffSchedule;
 import io.lumen.ring.PartitionRange;
+import io.lumen.routing.ReadResult;
 import io.lumen.routing.Router;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
@@ -37,6 +38,7 @@ import java.util.stream.IntStream;
  */
 final class CutoffScript {
   static final String KEY = Meters.UNTRACKED_KEY_PREFIX + "meter";
+  static final String CONFLICT = "(conflict)";
 
   final SimulatedCluster cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
   final FrameHolds holds = new FrameHolds(cluster);
@@ -188,18 +190,18 @@ final class CutoffScript {
     return values;
   }
 
-  /** Returns the value of {@link #KEY} in the cut-off, or an empty string. */
+  /** Returns the value of {@link #KEY} in the cut-off, {@link #CONFLICT}, or an empty string. */
   String read() {
     return read(KEY);
   }
 
   String read(String key) {
     RecordList keys = new RecordList().addKey(toBytes(key));
-    RecordList records =
-        cluster
-            .join(submit(client, router -> router.getCutoffs().readEach(time, keys)))
-            .getRecordsOrThrow();
-    return new String(records.getValue(0), UTF_8);
+    ReadResult result =
+        cluster.join(submit(client, router -> router.getCutoffs().readEach(time, keys)));
+    return result.records().isConflict(0)
+        ? CONFLICT
+        : new String(result.getRecordsOrThrow().getValue(0), UTF_8);
   }
 
   Map<String, String> scan(String pattern) {

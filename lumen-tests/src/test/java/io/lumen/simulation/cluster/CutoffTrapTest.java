@@ -42,7 +42,7 @@ class CutoffTrapTest {
         createTrap(Mutation.CUTOFF_TAKES_CONFLICT, CutoffTrapTest::writeConflict),
         createTrap(Mutation.CUTOFF_FORGETS_CONFLICT, CutoffTrapTest::overwriteWinningValue),
         createTrap(Mutation.CUTOFF_IGNORES_LATER_VALUE, CutoffTrapTest::timeOutLosingValue),
-        createTrap(Mutation.CUTOFF_EARLIER_VALUE_WINS, CutoffTrapTest::saveLaterValue),
+        createTrap(Mutation.CUTOFF_IGNORES_MAJORITY, CutoffTrapTest::saveLaterValue),
         createTrap(Mutation.GENERATIONS_ARE_EQUAL, CutoffTrapTest::correctGarbageSequence),
         createTrap(Mutation.CUTOFF_TRUSTS_LIVE_RECORDS, CutoffTrapTest::replaceBothHolders),
         createTrap(Mutation.CUTOFF_TRUSTS_LIVE_RECORDS, CutoffTrapTest::learnOfCutoffLate),
