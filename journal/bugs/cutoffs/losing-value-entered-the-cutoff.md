@@ -1,6 +1,6 @@
 # A cut-off kept the losing value of a version
 
-Status: fixed, except for two cases that no home can observe.
+Status: fixed, unless the only home that rejected the value does not answer. See [one-conflict-fails-cutoff](one-conflict-fails-cutoff.md).
 
 B and C had saved y, with a time after T. A had missed it, and took x of the same version, with a time before T. The writer of x got `CONFLICT`.
 But only records up to T are answers, so the closing compared x with the previous reading, and billed x. Eight executions of `CutoffConflictTest` and `CutoffTrapTest` failed.

@@ -1,6 +1,6 @@
 # A value that got `CONFLICT` entered a cut-off as a late reading
 
-Status: fixed for the router's own reordering and for copies; a delayed frame remains.
+Status: fixed for the router's own reordering and for copies. After a delayed frame, the key now gets a [conflict marker](one-conflict-fails-cutoff.md).
 
 y is saved with a time after T. x has the same version and a time before T, and z is a higher version. A home that gets x after z no longer has y, so it takes x as a late reading.
 With two such homes, or one and a home that had missed y, the cut-off keeps x. There were three ways for x to arrive that late.

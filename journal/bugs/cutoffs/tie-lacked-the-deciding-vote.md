@@ -1,6 +1,6 @@
 # A cut-off broke a tie without the deciding vote
 
-Status: fixed; the cut-off now fails with a cause.
+Status: fixed; that key now gets a [conflict marker](one-conflict-fails-cutoff.md).
 
 Seeds 80208 and 80984 at c550499a violated C1, with no home `DOWN` or lost. A took x, and B and C saved y of the same version, both before T.
 The closing had x from A and y from B. It waited for C, whose reply had neither value, and then chose x by the arrival time and the hash.
