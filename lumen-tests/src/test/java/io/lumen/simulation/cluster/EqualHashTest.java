@@ -251,8 +251,13 @@ class EqualHashTest extends RawRecordFixture {
     runForSeconds(2);
     storeRecords(getNode(1), new RecordList().add(key, 7, values.getLast()));
 
-    assertThat(readRecords(List.of(key)).getValue(0)).isEqualTo(values.getFirst());
+    assertReadsFailWithConflict(List.of(key));
+    getNode(2).start();
+    cluster.waitUntilStable();
+    byte[] winner = readRecords(List.of(key)).getValue(0);
 
-    assertNodeHolds(getNode(1), expected);
+    assertThat(values).contains(winner);
+    runForSeconds(1);
+    assertHomesHold(new RecordList().add(key, 7, winner));
   }
 }

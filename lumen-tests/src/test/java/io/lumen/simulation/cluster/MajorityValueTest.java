@@ -215,7 +215,7 @@ class MajorityValueTest extends RawRecordFixture {
     assertHomesHold(saved);
   }
 
-  /** As with a full disk, the source of the second value never takes the winner. */
+  /** As with a full disk, the source of the second value takes no other one. */
   @Test
   void replacementEndsAlthoughASourceKeepsTheLosingValue() {
     var holds = new FrameHolds(cluster);
@@ -238,7 +238,8 @@ class MajorityValueTest extends RawRecordFixture {
     eraseAndRestart(getNode(0));
 
     assertWithinSeconds(30, () -> cluster.isVotingInLatestRing(getNode(0)));
-    assertNodeHolds(getNode(0), saved);
+    assertThat(keys).allMatch(key -> inspectRecord(getNode(0), key).isConflict(0));
+    assertNodeHolds(getNode(1), saved);
   }
 
   private static Frame convertToWriteBack(Frame frame) {

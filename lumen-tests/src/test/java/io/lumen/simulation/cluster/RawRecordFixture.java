@@ -66,6 +66,14 @@ abstract class RawRecordFixture extends RingChangeFixture {
     return result.records();
   }
 
+  void assertReadsFailWithConflict(List<byte[]> keys) {
+    var list = new RecordList();
+    keys.forEach(list::addKey);
+    assertThat(callRouter(() -> client.router().readEach(list)).failures().values())
+        .hasSameSizeAs(keys)
+        .allMatch(failure -> failure.getOutcome() == Outcome.CONFLICT);
+  }
+
   <T> T callRouter(Supplier<CompletableFuture<T>> request) {
     var started = new CompletableFuture<CompletableFuture<T>>();
     client.thread().execute(() -> started.complete(request.get()));

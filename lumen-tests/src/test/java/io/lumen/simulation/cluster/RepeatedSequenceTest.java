@@ -124,8 +124,10 @@ class RepeatedSequenceTest extends RawRecordFixture {
 
     if (isRead) {
       getNode(0).kill();
-      assertThat(listValues(readRecords(keys))).isEqualTo(listValues(expected));
+      assertReadsFailWithConflict(keys);
       getNode(0).start();
+      cluster.waitUntilStable();
+      assertThat(listValues(readRecords(keys))).isEqualTo(listValues(expected));
     }
     new FrameHolds(cluster).release(rules);
     runForSeconds(60);
