@@ -79,7 +79,7 @@ public final class ChangeFeed {
     RecordList disputedKeys = merger.addAgreedRecords(page);
     return router
         .readUntil(disputedKeys, deadlineNanos)
-        .thenApply(ReadResult::getRecordsOrThrow)
+        .thenApply(ReadResult::getVersionsOrThrow)
         .thenCompose(
             read -> {
               merger.addReadRecords(read, page);
