@@ -16,7 +16,9 @@ Status: current.
 
 **A recovery** may have no quorum to read from. If two old homes remain, they now keep their values, and the new home stores a marker when they differ. With fewer, the earlier value still wins: that partition has lost data anyway. The model does not cover recoveries.
 
-**Below feature level 5,** 0.4.0 would serve a marker as an empty value. So the copy waits and logs the key, and a recovery, which cannot wait, selects by time. A dead member also delays level 5, so only a higher version of that key ends the wait.
+**Below feature level 5,** 0.4.0 would serve a marker as an empty value. So the copy waits and logs the key, and a recovery, which cannot wait, selects by time.
+The level cannot rise before a dead member has left, so waiting for it deadlocked 4 of the first 200 seeds. Raising it once the change had stalled still took 3 minutes, and failed seed 142.
+So a copy also stores a marker once every member that stays has recorded level 5. The level then rises right after that change. A client of 0.4.0 would misread a marker only if two homes got one before that.
 
 **Watermarks.** An undecided key held its pull's watermark back, so every round listed all changes since the conflict. A tie can now last for good, so it holds none. The audit compares digests without watermarks, and retries the key every 2 minutes instead of every 15 s.
 

@@ -2,15 +2,19 @@ package io.lumen.peer;
 
 import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeInfo;
+import io.lumen.membership.NodeState;
+import io.lumen.membership.TopologyReport;
 import io.lumen.metrics.NodeStatistics;
 import io.lumen.network.Pacer;
 import io.lumen.network.Scheduler;
 import io.lumen.protocol.Versions;
+import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageException;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /** What nearly all state machines of one run need. It has no state or rule of its own. */
 public final class NodeContext {
@@ -119,5 +123,22 @@ public final class NodeContext {
 
   public Versions getVersions() {
     return Versions.CURRENT.withFeatureLevels(supportedFeatureLevel, currentRing.getFeatureLevel());
+  }
+
+  /**
+   * Returns the lowest level that a member reports, or 0 if one is down. A member that is down and
+   * leaves the ring does not count, because that change can need a conflict marker.
+   */
+  public int findCommonLevel(Ring ring, ToIntFunction<TopologyReport> levelGetter) {
+    int level = Integer.MAX_VALUE;
+    for (Member member : ring.getMembers()) {
+      NodeInfo node = directory.getView().find(member.diskId());
+      if (node != null && node.state() != NodeState.DOWN) {
+        level = Math.min(level, levelGetter.applyAsInt(node.report()));
+      } else if (!member.isLeaving()) {
+        return 0;
+      }
+    }
+    return level == Integer.MAX_VALUE ? 0 : level;
   }
 }

@@ -1,12 +1,10 @@
 package io.lumen.topology;
 
-import io.lumen.membership.NodeInfo;
-import io.lumen.membership.NodeState;
+import io.lumen.membership.TopologyReport;
 import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Versions;
-import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.storage.StorageException;
 
@@ -54,19 +52,14 @@ public final class FeatureSupport {
     recordLevel(Math.max(usedLevel, ring.getFeatureLevel()));
   }
 
-  /** Records the highest level that all members support, unless one of them is down. */
+  /**
+   * Records the highest level that the members support; see {@link NodeContext#findCommonLevel}.
+   */
   public void recordCommonLevel(Ring ring) {
     recordLevel(
-        ring.getMembers().stream()
-            .mapToInt(this::findSupportedLevel)
-            .reduce(context.getVersions().supportedFeatureLevel(), Math::min));
-  }
-
-  private int findSupportedLevel(Member member) {
-    NodeInfo node = context.directory.getView().find(member.diskId());
-    return node == null || node.state() == NodeState.DOWN
-        ? 0
-        : node.report().supportedFeatureLevel();
+        Math.min(
+            context.getVersions().supportedFeatureLevel(),
+            context.findCommonLevel(ring, TopologyReport::supportedFeatureLevel)));
   }
 
   private void recordLevel(int level) {

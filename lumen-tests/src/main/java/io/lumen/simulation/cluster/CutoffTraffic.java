@@ -7,6 +7,7 @@ import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffRequest.Kind;
@@ -59,13 +60,14 @@ final class CutoffTraffic {
   /** Creates the first cut-offs, whose times fall into the next seconds of the workload. */
   void start() {
     cluster.getListeners().add(checker);
-
-    cluster.join(random.nextInt(4) == 0 ? scheduleDailyCutoff() : createCutoff());
-    if (random.nextBoolean()) {
-      cluster.join(createCutoff());
+    if (!hasLevel3()) {
+      cluster.join(random.nextInt(4) == 0 ? scheduleDailyCutoff() : createCutoff());
+      if (random.nextBoolean()) {
+        cluster.join(createCutoff());
+      }
+      cluster.getSimulation().runFor(SECONDS.toNanos(random.nextInt(8, MIN_LEAD_SECONDS)));
+      workload.addTraffic(MILLISECONDS.toNanos(random.nextInt(50, 400)), this::writeReadings);
     }
-    cluster.getSimulation().runFor(SECONDS.toNanos(random.nextInt(8, MIN_LEAD_SECONDS)));
-    workload.addTraffic(MILLISECONDS.toNanos(random.nextInt(50, 400)), this::writeReadings);
     workload.addTraffic(MILLISECONDS.toNanos(200), this::sendRequest);
   }
 
@@ -93,7 +95,15 @@ final class CutoffTraffic {
     return cluster.getOperator().changeCutoffs(new CutoffRequest(Kind.SCHEDULE, 0, 0, schedule));
   }
 
+  /** The nodes of such a ring stand for release 0.3.0, which has no cut-offs. */
+  private boolean hasLevel3() {
+    return cluster.getRings().getLatest().getFeatureLevel() < Versions.GENERATION_LEVEL;
+  }
+
   private CompletableFuture<String> createCutoff() {
+    if (hasLevel3()) {
+      return CompletableFuture.completedFuture("");
+    }
     long closeAfterSeconds = random.nextInt(4) == 0 ? 3600 : random.nextInt(15);
     return request(Kind.CREATE, chooseTime(), closeAfterSeconds);
   }

@@ -117,11 +117,15 @@ final class LifeCycleTraffic {
 
   private boolean isConverged(String key) {
     List<RecordList> versions = inspectHomes(key);
-    return versions.stream()
-        .allMatch(
-            each ->
-                Records.compareVersions(each.getBuffer(), 0, versions.getFirst().getBuffer(), 0)
-                    == 0);
+    List<Long> valueHashes =
+        versions.stream()
+            .filter(it -> !it.isConflict(0))
+            .map(it -> Records.getValueHash(it.getBuffer(), 0))
+            .toList();
+    // Beside a marker, two values stay unless they are equal.
+    int expectedHashCount = valueHashes.size() == versions.size() ? 1 : valueHashes.size();
+    return versions.stream().map(it -> it.getVersion(0)).distinct().count() == 1
+        && valueHashes.stream().distinct().count() == expectedHashCount;
   }
 
   /** Returns the version entry in each home's table. */

@@ -73,6 +73,23 @@ class ConflictCopyTest extends RecoveryFixture {
     assertWithinSeconds(30, () -> getRing().isStable() && cluster.isVotingInLatestRing(getNode(0)));
   }
 
+  @Test
+  void replacementOfTheLastMemberBelowLevel5StoresAMarker() {
+    startClusterAtLevel(3, Versions.GENERATION_LEVEL);
+    cluster.getNodes().forEach(it -> it.setSupportedFeatureLevel(Versions.LEVEL_5));
+    for (SimulatedNode node : List.of(getNode(1), getNode(2))) {
+      node.kill();
+      node.start();
+      cluster.waitUntilStable();
+    }
+    storeConflict();
+
+    eraseAndRestart(getNode(0));
+
+    assertWithinSeconds(40, () -> getRing().isStable() && cluster.isVotingInLatestRing(getNode(0)));
+    assertUndecided(getNode(0));
+  }
+
   /** The joiner meets both values, and node 0, which could decide, stays a home. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})

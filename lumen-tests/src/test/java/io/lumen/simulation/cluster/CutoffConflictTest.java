@@ -12,6 +12,7 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.Versions;
 import io.lumen.simulation.FrameRule;
 import io.lumen.storage.WriteResult;
 import java.time.Instant;
@@ -26,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CutoffConflictTest {
   private static final String OTHER_KEY = KEY + "-other";
 
-  private final CutoffScript script = new CutoffScript();
+  private CutoffScript script = new CutoffScript();
   private List<FrameRule> repairRules;
 
   @BeforeEach
@@ -289,6 +290,29 @@ class CutoffConflictTest {
     script.closeDuring(script.c::start);
 
     assertThat(script.read()).isEqualTo("saved");
+  }
+
+  @Test
+  void closingThatNeedsAMarkerWaitsForLevel5() {
+    script = new CutoffScript(Versions.GENERATION_LEVEL);
+    writeEarlyReading();
+    writeOnlyTo(2, 0, "first", script.a);
+    writeOnlyTo(2, 0, "second", script.b);
+    script.write(3, 1, "after");
+    script.holds.release(repairRules);
+
+    script.closeDuring(
+        () -> {
+          assertThat(script.getCutoff().isUnclosed()).isTrue();
+          for (SimulatedNode node : script.cluster.getNodes()) {
+            node.kill();
+            node.setSupportedFeatureLevel(Versions.LEVEL_5);
+            node.start();
+          }
+        });
+
+    assertThat(script.read()).isEqualTo(CONFLICT);
+    assertThat(script.read(OTHER_KEY)).isEqualTo("other");
   }
 
   @Test

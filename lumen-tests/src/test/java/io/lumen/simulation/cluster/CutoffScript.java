@@ -11,6 +11,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
+import io.lumen.protocol.Versions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffSchedule;
@@ -40,15 +41,29 @@ final class CutoffScript {
   static final String KEY = Meters.UNTRACKED_KEY_PREFIX + "meter";
   static final String CONFLICT = "(conflict)";
 
-  final SimulatedCluster cluster = new SimulatedCluster(1, 3, ClusterSettings.DEFAULT);
-  final FrameHolds holds = new FrameHolds(cluster);
-  final SimulatedNode a = cluster.getNodes().get(0);
-  final SimulatedNode b = cluster.getNodes().get(1);
-  final SimulatedNode c = cluster.getNodes().get(2);
-  final Gateway client = cluster.addDirectClient();
+  final SimulatedCluster cluster;
+  final FrameHolds holds;
+  final SimulatedNode a;
+  final SimulatedNode b;
+  final SimulatedNode c;
+  final Gateway client;
 
   /** That of the cut-off, in Unix seconds. */
-  long time = getNow() + 20;
+  long time;
+
+  CutoffScript() {
+    this(Versions.CURRENT.supportedFeatureLevel());
+  }
+
+  CutoffScript(int featureLevel) {
+    cluster = SimulatedCluster.startAtFeatureLevel(1, 3, featureLevel);
+    holds = new FrameHolds(cluster);
+    a = cluster.getNodes().get(0);
+    b = cluster.getNodes().get(1);
+    c = cluster.getNodes().get(2);
+    client = cluster.addDirectClient();
+    time = getNow() + 20;
+  }
 
   long getNow() {
     return cluster.getSimulation().getUnixMillis() / 1000;
