@@ -18,7 +18,7 @@ Status: fixed, unless the evidence of the rejection is missing.
 The second row could be a marker too, which would delete `excludedMask`. But that would give up a reading that is provably right, and a cut-off cannot be recomputed.
 
 **Cost.** The last row also covers a value that was `SAVED` or `SUPERSEDED`, which the cut-off used to bill: [the homes cannot tell those executions apart](rejected-value-arrives-late.md#why-no-design-gives-the-exact-answer).
-A tie now delays the closing while the third home is `DOWN`. Below feature level 5, a closing that needs a marker waits for that level, and a new home abstains.
+A tie now delays the closing while the third home is `DOWN`. Below feature level 5, a closing that needs a marker waits for that level. Until every remaining member is upgraded, a new home abstains instead, and two abstentions still fail the partition.
 
 **What remains.** A rejected value is still billed if the only home that rejected it is lost, `DOWN`, out of capacity, leaves without answering, or is over 2 s late while two homes agree. The same holds if that home has replaced the evidence by a conflict of a higher version.
 Without that home, the answers equal those of a saved value whose second home is gone, which must be billed.

@@ -215,8 +215,7 @@ final class Transfer {
     }
     closeFetch();
     quorum.retainHolders(current);
-    if (merged.markedKeys().isEmpty()
-        || context.currentRing.getFeatureLevel() >= Versions.LEVEL_5) {
+    if (merged.markedKeys().isEmpty() || mayStoreMarkers()) {
       merged.markedKeys().forEach(key -> logConflict("Its reads of the cut-off fail", key));
       storeRecords(current, merged);
     } else {
@@ -236,6 +235,13 @@ final class Transfer {
     }
     Page ownPage = environment.localSource().readRecords(local, current.request, end);
     return PageMerger.computeAdditions(pages, ownPage, kind);
+  }
+
+  /** Clients read a result, and only the ring's level keeps those of release 0.4.0 out. */
+  private boolean mayStoreMarkers() {
+    return kind == Kind.COMPUTE_RESULT
+        ? context.currentRing.getFeatureLevel() >= Versions.LEVEL_5
+        : context.mayCopyStoreMarkers();
   }
 
   /** A copy cannot wait for the feature level, because a member that it evicts delays that. */

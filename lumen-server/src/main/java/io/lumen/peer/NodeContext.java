@@ -13,6 +13,7 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageException;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
@@ -140,5 +141,15 @@ public final class NodeContext {
       }
     }
     return level == Integer.MAX_VALUE ? 0 : level;
+  }
+
+  /**
+   * The level rises only after a ring change, so for a copy it suffices that no member can roll
+   * back.
+   */
+  public boolean mayCopyStoreMarkers() {
+    Ring ring = Objects.requireNonNull(currentRing.getRing());
+    return ring.getFeatureLevel() >= Versions.LEVEL_5
+        || findCommonLevel(ring, TopologyReport::recordedFeatureLevel) >= Versions.LEVEL_5;
   }
 }

@@ -2,7 +2,6 @@ package io.lumen.repair;
 
 import io.lumen.client.RecordList;
 import io.lumen.membership.RateLimiter;
-import io.lumen.membership.TopologyReport;
 import io.lumen.peer.LogText;
 import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSink;
@@ -10,8 +9,6 @@ import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
-import io.lumen.protocol.Versions;
-import io.lumen.ring.Ring;
 import io.lumen.storage.Admission;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
@@ -52,7 +49,7 @@ final class ConflictWriter {
 
   /** Returns false if the marker of the record's version has not fit, or may not be stored. */
   boolean storeMarker(ByteBuffer buffer, int offset) {
-    boolean isAllowed = mayStoreMarkers();
+    boolean isAllowed = context.mayCopyStoreMarkers();
     if (logLimiter.tryAcquire()) {
       LOG.warn(
           "A key has two values of one version, and the home that could decide is absent. {} until a higher version is written: key={}",
@@ -62,13 +59,6 @@ final class ConflictWriter {
     var marker = new ByteSink();
     ConflictMarkers.append(marker, buffer, offset);
     return isAllowed && replaceValue(context, marker.toBuffer(), 0);
-  }
-
-  /** The level rises only after this ring change, so it suffices that no member can roll back. */
-  private boolean mayStoreMarkers() {
-    Ring ring = Objects.requireNonNull(context.currentRing.getRing());
-    return ring.getFeatureLevel() >= Versions.LEVEL_5
-        || context.findCommonLevel(ring, TopologyReport::recordedFeatureLevel) >= Versions.LEVEL_5;
   }
 
   /** Returns false if the record has not fit. */

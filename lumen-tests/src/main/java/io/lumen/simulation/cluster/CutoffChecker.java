@@ -253,7 +253,7 @@ final class CutoffChecker implements NodeListener {
       checkAbsence(time, meter);
       return;
     }
-    Version version = meter.identify(records.getBuffer(), records.getOffset(index));
+    Version version = meter.identifyInCutoff(records.getBuffer(), records.getOffset(index));
     Invariant.C1.check(
         records.getReceiveTime(index) <= time
             && (version.isConflictMarker || version.minTime <= time),

@@ -22,6 +22,7 @@ import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -304,7 +305,7 @@ final class CutoffTraffic {
       for (int index = 0; index < records.size(); index++) {
         if (Meters.isTracked(records.getBuffer(), records.getOffset(index))) {
           Meter meter =
-              cluster.getMeters().identify(records.getBuffer(), records.getOffset(index)).meter;
+              Objects.requireNonNull(cluster.getMeters().find(records.getKey(index)), "meter");
           Invariant.SCAN.check(seenMeters.add(meter), "%s is repeated in a cut-off", meter);
           checker.checkRecord(time, meter, records, index);
         }

@@ -107,6 +107,25 @@ public final class Meter {
     return createVersion(lastSequence + 1, valueLength);
   }
 
+  private Version getMarker(KeyVersion keyVersion) {
+    Version marker =
+        conflictMarkers.computeIfAbsent(
+            keyVersion, _ -> new Version(this, keyVersion, new byte[0]));
+    marker.isConflictMarker = true;
+    return marker;
+  }
+
+  /** As {@link #identify}. A conflict also hides whether a lower version has had a later value. */
+  Version identifyInCutoff(ByteBuffer buffer, int offset) {
+    KeyVersion keyVersion = KeyVersion.fromRecord(buffer, offset);
+    return ConflictMarkers.isMarker(buffer, offset)
+            && versions.stream()
+                .anyMatch(
+                    it -> it.keyVersion.isAbove(keyVersion) && hasSeveralValues(it.keyVersion))
+        ? getMarker(keyVersion)
+        : identify(buffer, offset);
+  }
+
   /** Returns the version that an encoded record holds, and checks that it may be seen. */
   Version identify(ByteBuffer buffer, int offset) {
     KeyVersion keyVersion = KeyVersion.fromRecord(buffer, offset);
@@ -116,11 +135,7 @@ public final class Meter {
           "%s#%s has a conflict without two values",
           this,
           keyVersion);
-      Version marker =
-          conflictMarkers.computeIfAbsent(
-              keyVersion, _ -> new Version(this, keyVersion, new byte[0]));
-      marker.isConflictMarker = true;
-      return marker;
+      return getMarker(keyVersion);
     }
     int valueOffset = offset + Records.HEADER_BYTES + key.length;
     ByteBuffer value = buffer.slice(valueOffset, Records.getValueLength(buffer, offset));
