@@ -167,10 +167,11 @@ class BackupIT {
   }
 
   /**
-   * The files are exports of commits 5585528, 8fcc7be, 0beeb8a and 358eb0c. Never regenerate them.
+   * The files are exports of commits 5585528, 8fcc7be, 0beeb8a, 358eb0c and 4fc44505. Never
+   * regenerate them.
    */
   @ParameterizedTest
-  @CsvSource({"0.1.0, 4", "8fcc7be, 4", "0.2.0, 7", "0.3.0, 8"})
+  @CsvSource({"0.1.0, 4", "8fcc7be, 4", "0.2.0, 7", "0.3.0, 8", "0.4.0, 7"})
   void restoresTheExportsOfEarlierReleases(String release, int recordCount) throws Exception {
     // Equal records are saved again; any difference would be a conflict or a further key.
     for (String suffix : List.of(".csv", ".jsonl", "-spreadsheet.csv")) {
@@ -204,6 +205,11 @@ class BackupIT {
               listVersions(
                   client, "deleted@0.3.0", "reset@0.3.0", "rewritten@0.3.0", "reset-deleted@0.3.0"))
           .containsExactly("0:9000:deleted", "1:none", "2:5", "1:5:deleted");
+    } else if (release.equals("0.4.0")) {
+      assertThat(listVersions(client, "deleted@0.4.0", "reset@0.4.0", "rewritten@0.4.0"))
+          .containsExactly("0:9000:deleted", "1700000000000:none", "1700000000000:5");
+      assertThat(client.get("rewritten@0.4.0").orElseThrow().receivedAt().getEpochSecond())
+          .isEqualTo(1_790_000_000);
     }
   }
 

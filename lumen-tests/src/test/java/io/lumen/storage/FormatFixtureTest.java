@@ -57,12 +57,7 @@ class FormatFixtureTest {
       long maxReceiveTime,
       List<Version> lifeCycleVersions) {}
 
-  private static final List<Version> LIFE_CYCLE_VERSIONS =
-      List.of(
-          decodeVersion(new RecordList().addTombstone("deleted".getBytes(UTF_8), 0, 9000)),
-          decodeVersion(new RecordList().addTombstone("reset".getBytes(UTF_8), 1, Records.ABSENT)),
-          decodeVersion(
-              new RecordList().add("rewritten".getBytes(UTF_8), 1, 5, "new".getBytes(UTF_8))));
+  private static final List<Version> LIFE_CYCLE_VERSIONS = createLifeCycleVersions(1);
 
   /** Written by release 0.1.0, commit 5585528. */
   private static final Fixture FORMAT_1 =
@@ -104,6 +99,16 @@ class FormatFixtureTest {
           1_799_536_608,
           LIFE_CYCLE_VERSIONS);
 
+  /** Written by commit 4fc44505, with a time as the generation. It is converted. */
+  private static final Fixture RELEASE_0_4_0 =
+      new Fixture(
+          "0.4.0",
+          0x16ef62cfba3927a3L,
+          List.of(0x0a48b6821957fdc8L, 0x6b54ae51697ccecdL, 0x064af5e6a8de5363L),
+          1_799_603_216,
+          1_799_603_605,
+          createLifeCycleVersions(1_700_000_000_000L));
+
   private static final int[] VALUE_LENGTHS = {0, 1, 17, 200, 1000, 4096};
 
   /** The clock is constant, because the log cleaner copies less after a slow commit. */
@@ -113,7 +118,17 @@ class FormatFixtureTest {
   @TempDir Path directory;
 
   static List<Fixture> getFixtures() {
-    return List.of(FORMAT_1, FORMAT_2, RELEASE_0_2_0, RELEASE_0_3_0);
+    return List.of(FORMAT_1, FORMAT_2, RELEASE_0_2_0, RELEASE_0_3_0, RELEASE_0_4_0);
+  }
+
+  private static List<Version> createLifeCycleVersions(long generation) {
+    return List.of(
+        decodeVersion(new RecordList().addTombstone("deleted".getBytes(UTF_8), 0, 9000)),
+        decodeVersion(
+            new RecordList().addTombstone("reset".getBytes(UTF_8), generation, Records.ABSENT)),
+        decodeVersion(
+            new RecordList()
+                .add("rewritten".getBytes(UTF_8), generation, 5, "new".getBytes(UTF_8))));
   }
 
   @BeforeEach
@@ -177,7 +192,7 @@ class FormatFixtureTest {
     Map<Path, ByteBuffer> files = readFiles();
     List<Version> actual = new ArrayList<>();
     try (var reader = DirectoryReader.open(directory, memoryLimitBytes)) {
-      assertThat(reader.isConverted()).isFalse();
+      assertThat(reader.isConverted()).isEqualTo(fixture.equals(RELEASE_0_4_0));
       assertThat(reader.findDamage()).isNull();
       for (int partition = 0; partition < Partitions.COUNT; partition++) {
         reader.visitPartition(
@@ -208,7 +223,7 @@ class FormatFixtureTest {
     try (RecordStore store = openStore(StorageConfig.SMALL)) {
       assertThatThrownBy(() -> DirectoryReader.open(directory, 1 << 20))
           .isInstanceOf(StorageException.class);
-      assertThat(store.isConverted()).isFalse();
+      assertThat(store.isConverted()).isEqualTo(fixture.equals(RELEASE_0_4_0));
       store.markConverted();
       store.startCommit();
       scheduler.runUntil(() -> !store.isCommitInFlight());
