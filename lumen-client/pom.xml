@@ -12,7 +12,7 @@
     <api.client.types>AdminClient|AuthenticationException|ChangePage|ClientOptions|ClientStatistics|ClusterChangedException|CutoffInfo|CutoffView|KeyResult|Location|LumenClient|LumenException|Reading|RecordList|RecoveredException|RequestStatistics|ScanPage|SilenceEvent|SilentCount|SilentKey</api.client.types>
     <api.types>io/lumen/(client/(${api.client.types})|network/Address|protocol/KeyVersion|protocol/Outcome|ring/CutoffSchedule|ring/Member|ring/PartitionRange|security/Credentials)</api.types>
     <!-- This module's package-private classes, which must stay in the package of those types. -->
-    <api.helper.types>io/lumen/client/(Backpressure|BatchEncoder|BatchKeyIndex|BatchSplitter|ClientEventLoop|ClientPlatform|ClientWorker|KeyRanges|LifeCycleCalls|ParallelScan|RequestSubmitter|RoleTracker|SilenceWatch|StatisticsRecorder|UnstartedParts|WorkerCount|WorkerPool|WorkerThread)</api.helper.types>
+    <api.helper.types>io/lumen/client/(Backpressure|BatchEncoder|BatchKeyIndex|BatchSplitter|ClientEventLoop|ClientPlatform|ClientWorker|KeyRanges|LifeCycleCalls|ParallelScan|ReadingStream|RequestSubmitter|RoleTracker|SharedThreads|SilenceWatch|StatisticsRecorder|UnstartedParts|WorkerCount|WorkerPool|WorkerScope|WorkerThread)</api.helper.types>
     <sources.directory>${project.build.directory}/sources</sources.directory>
   </properties>
 
