@@ -49,7 +49,7 @@ client's own cold JVM: JDK 25's cache holds classes and profiles, but no compile
 - **The warm-up is a real cluster in the node's JVM**, driven by `bench`. Mocks of the network or the
   disk would give the compiler the wrong receiver types, and would need care after each change.
 - **Only an empty node warms up.** A node with data may be needed for a quorum at once, and a background
-  warm-up would take the one core from real requests. A node that replaces a lost disk does wait 10 s.
+  warm-up would take the one core from real requests. A node that replaces a lost disk [skips it too](replay-pipeline.md#a-lost-disk).
 - **The build creates the cache**, in about 20 s, and the tarball carries it: 53 MB unpacked. Creating it at
   the first start would delay every start in a container, and the systemd unit cannot write to `/opt`.
   The price is that another JDK build needs `bin/create-aot-cache`.

@@ -212,6 +212,7 @@ final class NodeCommand implements Callable<Integer> {
     WarmUp.checkAotCache();
     Duration defaultWarmUp = profile == Profile.SMALL ? Duration.ZERO : WarmUp.DEFAULT_MAX_DURATION;
     WarmUp.warmUpNewNode(
+        config,
         dataDirectory,
         listener.bindPort(),
         credentials,

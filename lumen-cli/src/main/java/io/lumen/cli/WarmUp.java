@@ -2,6 +2,7 @@ package io.lumen.cli;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lumen.node.NodeConfig;
 import io.lumen.node.NodeProcess;
 import io.lumen.routing.Router;
 import java.io.IOException;
@@ -80,11 +81,21 @@ final class WarmUp {
     }
   }
 
-  /** Warms up for at most about {@code duration}, unless {@code dataDirectory} has files. */
+  /**
+   * Warms up for at most about {@code duration}, unless {@code dataDirectory} has files or the node
+   * replaces a member, whose partitions lack a copy meanwhile.
+   */
   static void warmUpNewNode(
-      Path dataDirectory, int port, CredentialOptions credentials, Duration duration)
+      NodeConfig config,
+      Path dataDirectory,
+      int port,
+      CredentialOptions credentials,
+      Duration duration)
       throws IOException {
     if (duration.isZero() || hasFiles(dataDirectory)) {
+      return;
+    } else if (ReplacementProbe.isReplacement(config, credentials)) {
+      LOG.info("Skipping the warm-up, because this node replaces a member: name={}", config.name());
       return;
     }
     LOG.info(

@@ -73,7 +73,7 @@ class WarmUpIT extends ClusterTestBase {
   }
 
   @Test
-  void erasedDiskIsReplacedAfterDefaultWarmUp() throws Exception {
+  void erasedDiskIsReplacedWithTheDefaultWarmUpSetting() throws Exception {
     startCluster(3);
     long oldDiskId = getDiskId("node-1");
     writeKeys(1);
@@ -95,7 +95,10 @@ class WarmUpIT extends ClusterTestBase {
         builder.redirectErrorStream(true).redirectOutput(node.getLogPath().toFile()).start();
     closeAfterTest(() -> process.destroyForcibly().waitFor());
 
-    waitForLog(node, "Warming up");
+    // It warms up only if its seed answers late.
+    waitUntil(
+        () ->
+            Files.readString(node.getLogPath()).matches("(?s).*(Skipping the warm-|Warming )up.*"));
     writeKeys(2);
     waitForLog(node, "phase=SERVING");
 
