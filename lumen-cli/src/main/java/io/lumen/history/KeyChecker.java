@@ -69,6 +69,9 @@ final class KeyChecker {
 
   void checkOperations() {
     operations.stream().filter(Operation::isDecided).forEach(this::checkOperation);
+    operations.stream()
+        .filter(it -> it.kind() == Kind.READ && it.isDecided() && it.version().hasReading())
+        .forEach(this::checkSavedValue);
     checkReplicas(operations.stream().filter(each -> each.kind() == Kind.INSPECT).toList());
   }
 
@@ -116,6 +119,17 @@ final class KeyChecker {
         reporter.report(Rule.OUTCOME, mutation, "another value of this version is SAVED");
       }
       savedWritesByVersion.put(mutation.version(), mutation);
+    }
+  }
+
+  /** An answer without a generation may stand for several versions, of which one must fit. */
+  private void checkSavedValue(Operation read) {
+    NavigableSet<KeyVersion> candidates = sentVersions.findCandidates(read);
+    if (!candidates.isEmpty()
+        && candidates.stream()
+            .map(savedWritesByVersion::get)
+            .allMatch(it -> it != null && !it.hasValueOf(read) && !mayBeOvertaken(it))) {
+      reporter.report(Rule.OUTCOME, read, "another value of this version is SAVED");
     }
   }
 

@@ -202,6 +202,10 @@ public final class LifeCycleLoad {
     handleAnswer(
         target.readKeys(new RecordList().addKey(key.getBytes(UTF_8))),
         records -> {
+          if (records.isConflict(0)) {
+            history.accept(read.withResult(nanoClock.getAsLong(), Outcome.CONFLICT));
+            return;
+          }
           KeyVersion version = records.getVersion(0);
           recordAnswer(read, key, version, getValue(records));
           if (!version.equals(KeyVersion.NEVER_WRITTEN)) {

@@ -148,6 +148,8 @@ public record Operation(
 
   /** Returns whether a quorum has answered; for an inspection, its replica. */
   boolean isDecided() {
-    return !outcome.isRefusal() && outcome != Outcome.TIMEOUT;
+    return !outcome.isRefusal()
+        && outcome != Outcome.TIMEOUT
+        && (kind.isMutation() || outcome != Outcome.CONFLICT);
   }
 }

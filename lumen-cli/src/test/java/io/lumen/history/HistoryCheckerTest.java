@@ -34,7 +34,8 @@ class HistoryCheckerTest {
           refusal is retried         |         | 0 1 write 1 a UNAVAILABLE; 2 3 write 1 a SAVED; 4 5 read 1 a OK
           failed read says nothing   |         | 0 1 write 1 a SAVED; 2 3 read -1 0 TIMEOUT
           duplicate and stale write  |         | 0 1 write 2 a SAVED; 2 3 write 2 a SAVED; 4 5 write 1 b SUPERSEDED
-          real conflict              |         | 0 1 write 1 a SAVED; 2 3 write 1 b CONFLICT; 4 5 read 1 b OK
+          real conflict              |         | 0 1 write 1 a SAVED; 2 3 write 1 b CONFLICT; 4 5 read 1 a OK
+          rejected value is read     | OUTCOME | 0 1 write 1 a SAVED; 2 3 write 1 b CONFLICT; 4 5 read 1 b OK
           equal replicas             |         | 0 1 write 1 a SAVED; 2 3 inspect 1 0 OK; 2 3 inspect 1 0 OK
           lost on every replica      | P2      | 0 1 write 1 a SAVED; 2 3 inspect -1 0 OK; 2 3 inspect -1 0 OK
           stale read                 | P3      | 0 1 write 1 a SAVED; 2 3 write 2 b SAVED; 4 5 read 1 a OK
@@ -51,6 +52,9 @@ class HistoryCheckerTest {
           newest write is superseded | OUTCOME | 0 1 write 1 a SUPERSEDED; 2 3 write 2 b SAVED
           refusal supersedes         | OUTCOME | 0 1 write 2 b UNAVAILABLE; 2 3 write 1 a SUPERSEDED
           two values are saved       | OUTCOME | 0 2 write 1 a SAVED; 1 3 write 1 b SAVED
+          saved value is replaced    | OUTCOME | 0 1 write 1 a TIMEOUT; 2 3 write 1 b SAVED; 4 5 read 1 a OK
+          losing value is read       | OUTCOME | 0 1 write 1 a TIMEOUT; 2 3 read 1 a OK; 4 5 write 1 b SAVED
+          read of two values fails   |         | 0 1 write 1 a TIMEOUT; 2 3 write 1 b SAVED; 4 5 read -1 0 CONFLICT; 6 7 read 1 b OK
           saved value is overtaken   |         | 0 4 write 1 a SAVED; 1 3 write 1 b SAVED; 4 5 write 2 a SAVED
           higher write is later      | OUTCOME | 0 4 write 1 a SAVED; 1 3 write 1 b SAVED; 5 6 write 2 a SAVED
           superseded write is read   | OUTCOME | 0 1 write 2 b TIMEOUT; 2 3 write 1 a SUPERSEDED; 4 5 read 1 a OK

@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * Compares the durable records that a quorum of homes reports for a batch of keys.
  *
  * <p>Invariant: a version is returned only if the homes that reported it form a quorum, or after it
- * was written back to a quorum under the fence of this round. A truncated value is never written
- * back. {@link ConflictPolicy} covers two values of one version. A key with the cover flag of
- * {@link io.lumen.protocol.ValueLimits} needs no write-back, unless it has such a conflict.
+ * was written back to a quorum under the fence of this round. A value is returned only if two old
+ * homes have held it. A truncated value is never written back. {@link ConflictPolicy} covers two
+ * values of one version. A key with the cover flag of {@link io.lumen.protocol.ValueLimits} needs
+ * no write-back, unless it has such a conflict.
  */
 public final class ReadRound extends Round {
   /** Receives the result of each key. */
@@ -194,10 +195,10 @@ public final class ReadRound extends Round {
     } else if (needsWriteBack(newestMask & ~laterTimeMask)
         && (hasConflict || isResolving || !listener.isCover(index))) {
       needsValues |= exceptions != null && exceptions.isTruncated(index);
-      getNewestVersions().addRecord(index, newestOffset);
+      getNewestVersions().addRecord(index, newestOffset, newestMask);
     } else if (isResolving && Records.getSequence(votes.getBuffer(), newestOffset) >= 0) {
       // The home with the other value may be catching up, and so have no vote.
-      getWinningValues().addRecord(index, newestOffset);
+      getWinningValues().addRecord(index, newestOffset, newestMask);
     } else {
       listener.onRecord(index, votes.getBuffer(), newestOffset);
     }
@@ -223,9 +224,11 @@ public final class ReadRound extends Round {
       case REPLACE ->
           getWinningValues()
               .addRecord(
-                  index, majorityMask == 0 ? newestOffset : votes.findNewestOffset(majorityMask));
+                  index,
+                  majorityMask == 0 ? newestOffset : votes.findNewestOffset(majorityMask),
+                  majorityMask);
       case WRITE_BACK -> {
-        getNewestVersions().addRecord(NO_KEY, newestOffset);
+        getNewestVersions().addRecord(NO_KEY, newestOffset, 0);
         reportConflict(index);
       }
       case TIE -> reportTie(index, versionMask, newestOffset);
@@ -270,17 +273,22 @@ public final class ReadRound extends Round {
     private final ByteSink records = new ByteSink();
     private final int[] keyIndexes = new int[keyCount];
     private final int[] recordOffsets = new int[keyCount];
+
+    /** The voters that have reported each record. */
+    private final byte[] holderMasks = new byte[keyCount];
+
     private int count;
 
     WriteBack(FrameType type) {
       this.type = type;
     }
 
-    void addRecord(int keyIndex, int voteOffset) {
+    void addRecord(int keyIndex, int voteOffset, int holderMask) {
       if (type == FrameType.REPLACE_VALUES) {
         listener.onWinningValue(keyIndex, votes.getBuffer(), voteOffset);
       }
       keyIndexes[count] = keyIndex;
+      holderMasks[count] = (byte) holderMask;
       recordOffsets[count++] = records.getSize();
       Records.appendCopy(records, votes.getBuffer(), voteOffset);
     }
@@ -307,12 +315,31 @@ public final class ReadRound extends Round {
       }
       if (outcome == Outcome.STALE_GENERATION) {
         onUndecided(index);
+      } else if (outcome == Outcome.SUPERSEDED) {
+        onSuperseded(index, 0);
       } else if (outcome == Outcome.CONFLICT
           && type == FrameType.WRITE_BACK
           && policy != ConflictPolicy.PREFER_EARLIER) {
         reportConflict(keyIndexes[index]);
-      } else if (outcome.isAcknowledged() || outcome == Outcome.CONFLICT) {
+      } else if (outcome == Outcome.SAVED || outcome == Outcome.CONFLICT) {
         listener.onRecord(keyIndexes[index], records.getBuffer(), recordOffsets[index]);
+      }
+    }
+
+    /**
+     * A home with a higher version may have held another value of this one, which was then saved.
+     * So the key is read again, unless two old homes have held this value.
+     */
+    @Override
+    public void onSuperseded(int index, int acceptedMask) {
+      if (keyIndexes[index] == NO_KEY) {
+        return;
+      } else if (type == FrameType.REPLACE_VALUES
+          || Records.isTombstone(records.getBuffer(), recordOffsets[index])
+          || ReplicaSet.isOldQuorum(holderMasks[index] | acceptedMask)) {
+        listener.onRecord(keyIndexes[index], records.getBuffer(), recordOffsets[index]);
+      } else {
+        recordResult(Result.DISPUTED);
       }
     }
 

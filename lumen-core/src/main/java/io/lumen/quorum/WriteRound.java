@@ -46,6 +46,13 @@ public final class WriteRound extends Round {
       onOutcome(index, outcome);
     }
 
+    /**
+     * A write-back has a quorum, of which only the homes of {@code acceptedMask} hold its value.
+     */
+    default void onSuperseded(int index, int acceptedMask) {
+      onOutcome(index, Outcome.SUPERSEDED);
+    }
+
     /** A quorum has acknowledged a client's record, but no quorum agrees on its outcome. */
     default void onDisputedOutcome(int index) {}
   }
@@ -298,6 +305,10 @@ public final class WriteRound extends Round {
         if (outcome != Outcome.CONFLICT
             && !hasQuorumWithRoom(verdictMask & ~exceptions.conflictMasks()[index], fullMask)) {
           listener.onPartialConflict(index, outcome);
+        } else if (outcome == Outcome.SUPERSEDED && !isClientWrite) {
+          int rejectedMask =
+              exceptions.supersededMasks()[index] | exceptions.conflictMasks()[index];
+          listener.onSuperseded(index, verdictMask & ~fullMask & ~rejectedMask);
         } else if (agreedOutcome != null) {
           listener.onOutcome(index, agreedOutcome);
         } else if (tryAwaitFurtherVote()) {

@@ -29,6 +29,8 @@ final class ConflictModel {
     NO_WRITE_BACK_BEFORE_DECISION,
     /** A read returns its write-back although a home has reported a conflict. */
     CONFLICT_IS_AN_ACKNOWLEDGEMENT,
+    /** A read returns its write-back although only one home is known to have held the value. */
+    SUPERSEDED_IS_AN_ACKNOWLEDGEMENT,
     CURRENT
   }
 
@@ -37,8 +39,6 @@ final class ConflictModel {
     SAVED_VALUE_REPLACED,
     /** A read returned a value other than the one for which two homes vote, before or later. */
     OTHER_VALUE_READ,
-    /** The same, but both values and a higher version were written during that read. */
-    OTHER_VALUE_READ_DURING_OVERWRITE,
     /** P3 or P4: a read returned less than a quorum had held, or more than a quorum holds. */
     STALE_READ,
     /** Repeated reads do not end, although they need no home that is paused. */
@@ -68,12 +68,12 @@ final class ConflictModel {
    * The checked read.
    *
    * @param startVersion the version that a quorum held at its start
-   * @param wasSaved whether two homes had held one value by then
+   * @param holderMask the homes that have reported or accepted {@code record}
    * @param record the record that it writes back, or {@link #NO_VOTE}
    */
   private record Read(
       int startVersion,
-      boolean wasSaved,
+      int holderMask,
       int votes,
       int record,
       boolean isReplacement,
@@ -199,16 +199,14 @@ final class ConflictModel {
   private void advanceRead(State state) {
     Read read = state.read;
     if (read == null) {
-      boolean wasSaved = IntStream.range(1, HIGHER).anyMatch(it -> isSaved(state, it));
       addRead(
-          state,
-          new Read(findQuorumVersion(state.homes), wasSaved, NO_VOTES, NO_VOTE, false, 0, false));
+          state, new Read(findQuorumVersion(state.homes), 0, NO_VOTES, NO_VOTE, false, 0, false));
       return;
     }
     for (int home = 0; home < HOME_COUNT; home++) {
       if (read.record == NO_VOTE && getByte(read.votes, home) == NO_VOTE) {
         int votes = setByte(read.votes, home, getByte(state.homes, home));
-        addRead(state, new Read(read.startVersion, read.wasSaved, votes, NO_VOTE, false, 0, false));
+        addRead(state, new Read(read.startVersion, 0, votes, NO_VOTE, false, 0, false));
       } else if (read.record != NO_VOTE && (read.acknowledgedMask & 1 << home) == 0) {
         acknowledgeWriteBack(store(state, home, read.record, read.isReplacement), home);
       }
@@ -216,7 +214,7 @@ final class ConflictModel {
     if (hasQuorum(read.votes)) {
       Decision decision = decide(read.votes);
       if (isQuorum(findHolders(read.votes, decision.record))) {
-        checkResult(state, decision.record, false);
+        checkResult(state, decision.record);
       }
       if (decision.isReturned) {
         boolean isReplacement = decision.action == Action.REPLACE;
@@ -224,7 +222,7 @@ final class ConflictModel {
             state,
             new Read(
                 read.startVersion,
-                read.wasSaved,
+                isReplacement ? 0 : findHolders(read.votes, decision.record),
                 NO_VOTES,
                 decision.record,
                 isReplacement,
@@ -243,14 +241,20 @@ final class ConflictModel {
       return;
     }
     int mask = read.acknowledgedMask | 1 << home;
+    int holderMask = read.holderMask | (stored == read.record ? 1 << home : 0);
     if (isQuorum(mask)) {
-      checkResult(state, read.record, isSuperseded);
+      if (!isSuperseded
+          || read.isReplacement
+          || isQuorum(holderMask)
+          || design == Design.SUPERSEDED_IS_AN_ACKNOWLEDGEMENT) {
+        checkResult(state, read.record);
+      }
     } else {
       addRead(
           state,
           new Read(
               read.startVersion,
-              read.wasSaved,
+              holderMask,
               NO_VOTES,
               read.record,
               read.isReplacement,
@@ -264,17 +268,14 @@ final class ConflictModel {
   }
 
   /** A value that is not SAVED when it is returned could lose to one that is SAVED later. */
-  private void checkResult(State state, int record, boolean isSuperseded) {
+  private void checkResult(State state, int record) {
     int version = getVersion(record);
     if (version < state.read.startVersion || version > findQuorumVersion(state.homes)) {
       violations.add(Violation.STALE_READ);
     }
     if (IntStream.range(1, HIGHER)
         .anyMatch(it -> it != record && isValue(record) && isSaved(state, it))) {
-      violations.add(
-          isSuperseded && !state.read.wasSaved
-              ? Violation.OTHER_VALUE_READ_DURING_OVERWRITE
-              : Violation.OTHER_VALUE_READ);
+      violations.add(Violation.OTHER_VALUE_READ);
     }
   }
 

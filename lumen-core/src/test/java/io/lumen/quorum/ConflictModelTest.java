@@ -13,15 +13,15 @@ class ConflictModelTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void savedValueStaysWhicheverHomesAreSilent(int valueCount) {
-    assertThat(new ConflictModel(Design.CURRENT, valueCount).findViolations())
-        .containsExactly(Violation.OTHER_VALUE_READ_DURING_OVERWRITE);
+    assertThat(new ConflictModel(Design.CURRENT, valueCount).findViolations()).isEmpty();
   }
 
   @ParameterizedTest
   @CsvSource({
     "EARLIER_COPY_WINS, SAVED_VALUE_REPLACED",
     "NO_WRITE_BACK_BEFORE_DECISION, SAVED_VALUE_REPLACED",
-    "CONFLICT_IS_AN_ACKNOWLEDGEMENT, OTHER_VALUE_READ"
+    "CONFLICT_IS_AN_ACKNOWLEDGEMENT, OTHER_VALUE_READ",
+    "SUPERSEDED_IS_AN_ACKNOWLEDGEMENT, OTHER_VALUE_READ"
   })
   void simplerDesignFailsOnHealthyHomes(Design design, Violation expectedViolation) {
     assertThat(new ConflictModel(design, 2).findViolations()).contains(expectedViolation);

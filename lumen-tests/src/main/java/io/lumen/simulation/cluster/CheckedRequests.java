@@ -306,7 +306,7 @@ public final class CheckedRequests {
       Version lowest = permitted.getFirst();
       if (permitted.size() == 1) {
         lowest.recordAppearance();
-        cluster.getSavedValues().checkValue(attempt.savedAtStart, lowest, "is read");
+        cluster.getSavedValues().recordWinner(lowest);
       }
       cluster
           .getDurability()
@@ -407,7 +407,7 @@ public final class CheckedRequests {
                   it ->
                       it.keyVersion.isAbove(version.keyVersion)
                           && it.hasAttemptAfter(sender, attemptIndex));
-      cluster.getSavedValues().recordSaved(version);
+      cluster.getSavedValues().checkValues(version);
     }
 
     /** A sender keeps the order of its writes, so its later ones are no cause. */
@@ -428,14 +428,12 @@ public final class CheckedRequests {
     final KeyVersion acknowledgedAtStart;
     final KeyVersion readAtStart;
     final KeyVersion reportedAtStart;
-    final @Nullable Version savedAtStart;
 
     ReadAttempt(Meter meter) {
       this.meter = meter;
       acknowledgedAtStart = meter.getAcknowledgedVersion();
       readAtStart = meter.getReadVersion();
       reportedAtStart = meter.reportedVersion;
-      savedAtStart = cluster.getSavedValues().findSavedValue(meter);
     }
 
     long finish(RecordList records, int index) {
@@ -446,7 +444,7 @@ public final class CheckedRequests {
       KeyVersion version = records.getVersion(index);
       if (!version.equals(KeyVersion.NEVER_WRITTEN)) {
         Version answer = meter.identify(records.getBuffer(), records.getOffset(index));
-        cluster.getSavedValues().checkValue(savedAtStart, answer, "is read");
+        cluster.getSavedValues().recordWinner(answer);
         if (answer.isConflictMarker) {
           cluster.incrementCounter("reads with CONFLICT");
         }

@@ -24,7 +24,7 @@ public enum Invariant {
   C3("a cut-off is read only once it is closed, and always with the same result"),
   C4("a cut-off fails only if it cannot be kept"),
   C5("every day of a schedule gets its cut-off"),
-  SAVED_VALUE("the SAVED value of a version stays while all its homes remain"),
+  SAVED_VALUE("no other value of a version replaces the SAVED one, or is read"),
   THIRD_COPY("a healthy home gets every copy without repair"),
 
   OUTCOME("SAVED, SUPERSEDED and CONFLICT mean what the interface says"),

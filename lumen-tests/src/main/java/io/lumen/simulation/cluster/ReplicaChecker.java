@@ -248,7 +248,7 @@ public final class ReplicaChecker implements NodeListener {
               .toList();
       for (Version value : values) {
         if (Collections.frequency(values, value) >= ReplicaSet.QUORUM_SIZE) {
-          checker.checkValue(checker.findSavedValue(meter), value, "has spread");
+          checker.recordWinner(value);
         }
       }
     }

@@ -9,11 +9,10 @@ import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that homes vote SAVED for one value of a version, and that no other value of a meter's
- * last version follows that one. Only a recovery of the meter's partition excuses that.
+ * Checks that homes vote SAVED for one value of a version, and that no read returns another, before
+ * or after. Only a recovery of the meter's partition excuses that.
  */
 final class SavedValueChecker implements NodeListener {
   /** The time and the latest ring at the first attempt to write any value of a version. */
@@ -23,7 +22,6 @@ final class SavedValueChecker implements NodeListener {
 
   private final SimulatedCluster cluster;
   private final Map<MeterVersion, FirstWrite> firstWrites = new HashMap<>();
-  private final Map<Meter, Version> savedValues = new HashMap<>();
   private final Map<SimulatedNode, MembershipView> checkedViews = new HashMap<>();
 
   /** When each disk was last DOWN in a view that has since been replaced. */
@@ -51,35 +49,27 @@ final class SavedValueChecker implements NodeListener {
         _ -> new FirstWrite(cluster.getSimulation().getNanos(), cluster.getRings().getLatest()));
   }
 
-  void recordSaved(Version version) {
+  /** Call it when a read has returned {@code version}, or two homes hold it at the end. */
+  void recordWinner(Version version) {
+    version.hasWon = true;
+    checkValues(version);
+  }
+
+  /** Call it after each change of {@link Version#isSavedByVote}. */
+  void checkValues(Version version) {
     for (Version other : version.meter.findVersions(version.keyVersion)) {
       Invariant.SAVED_VALUE.check(
           other.equals(version)
-              || !other.isSavedByVote
-              || !version.isSavedByVote
+              || version.isConflictMarker
+              || !(contradicts(version, other) || contradicts(other, version))
               || mayBeReplaced(other),
-          "two values of %s are SAVED",
+          "a value of %s is SAVED, and another one is SAVED, is read or has spread",
           version);
     }
-    if (version.keyVersion.equals(version.meter.getLastVersion())) {
-      checkValue(savedValues.put(version.meter, version), version, "is SAVED");
-    }
   }
 
-  @Nullable Version findSavedValue(Meter meter) {
-    return savedValues.get(meter);
-  }
-
-  /** Checks {@code observed}, which a request or an inspection has shown after {@code saved}. */
-  void checkValue(@Nullable Version saved, Version observed, String occasion) {
-    if (saved != null
-        && !saved.equals(observed)
-        && !observed.isConflictMarker
-        && saved.keyVersion.equals(observed.keyVersion)
-        && observed.keyVersion.equals(observed.meter.getLastVersion())) {
-      Invariant.SAVED_VALUE.check(
-          mayBeReplaced(saved), "another value of %s %s after the SAVED one", saved, occasion);
-    }
+  private static boolean contradicts(Version saved, Version other) {
+    return saved.isSavedByVote && (other.isSavedByVote || other.hasWon);
   }
 
   /** Returns whether a recovery since the first write of its version lets another value win. */

@@ -63,6 +63,9 @@ public final class Version {
   /** Whether an attempt ended as SAVED before its sender wrote a higher version. */
   boolean isSavedByVote;
 
+  /** Whether a read has returned it, or two homes hold it at the end. */
+  boolean hasWon;
+
   /** Whether it stands for a conflict marker, which no client writes. */
   boolean isConflictMarker;
 

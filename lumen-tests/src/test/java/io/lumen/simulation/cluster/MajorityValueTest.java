@@ -96,6 +96,46 @@ class MajorityValueTest extends RawRecordFixture {
     assertThat(listValues(cluster.join(read).getRecordsOrThrow())).isEqualTo(listValues(saved));
   }
 
+  /**
+   * The saved value and a higher version reach two homes between a read's votes and its write-back.
+   */
+  @Test
+  void supersededWriteBackReturnsNoLosingValue() {
+    storeRecords(getNode(2), earlier);
+    client = getNode(2).getGateway();
+    List<FrameRule> rules = new FrameHolds(cluster).holdInbound(getNode(0), FrameType.WRITE_BACK);
+    rules.addAll(new FrameHolds(cluster).holdInbound(getNode(1), FrameType.WRITE_BACK));
+    CompletableFuture<ReadResult> read = startRead(keys);
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
+    RecordList higher = createRecords(keys, SEQUENCE + 1, "higher");
+    for (RecordList records : List.of(saved, higher)) {
+      storeRecords(getNode(0), records);
+      storeRecords(getNode(1), records);
+    }
+
+    new FrameHolds(cluster).release(rules);
+
+    assertThat(rules).anyMatch(FrameRule::hasMatched);
+    assertThat(listValues(cluster.join(read).getRecordsOrThrow())).isEqualTo(listValues(higher));
+  }
+
+  /** The first voter has a higher version by then, but has held the value. */
+  @Test
+  void supersededWriteBackThatOneHomeAcceptsNeedsNoSecondRead() {
+    getNode(0).kill();
+    storeRecords(getNode(2), saved);
+    client = getNode(1).getGateway();
+    List<FrameRule> rules = new FrameHolds(cluster).holdInbound(getNode(2), FrameType.WRITE_BACK);
+    CompletableFuture<ReadResult> read = startRead(keys);
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
+    storeRecords(getNode(2), createRecords(keys, SEQUENCE + 1, "higher"));
+
+    new FrameHolds(cluster).release(rules);
+
+    assertThat(rules).anyMatch(FrameRule::hasMatched);
+    assertThat(listValues(cluster.join(read).getRecordsOrThrow())).isEqualTo(listValues(saved));
+  }
+
   @Test
   void earliestOfThreeValuesWins() {
     storeConflict(getNode(1));
