@@ -21,4 +21,4 @@ That favours exactly the write that timed out before its retry.
 
 **Cost.** A key with two values is unreadable while one of its homes is away, where it used to give an answer that was right by chance.
 
-**Tests.** `TiedValuesTest`, and `ConflictIT` for the interfaces. `SavedValueChecker` excused every ring change, lost disk and `DOWN` verdict; it now excuses only a recovery of that partition.
+**Tests.** The tester's script, adapted to take `CONFLICT` as a sign of the healed partition, exits with 1 on release 0.4.0, and now with 0. `TiedValuesTest`, and `ConflictIT` for the interfaces. `SavedValueChecker` excused every ring change, lost disk and `DOWN` verdict; it now excuses only a recovery of that partition.

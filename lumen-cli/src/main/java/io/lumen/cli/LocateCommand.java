@@ -46,10 +46,27 @@ final class LocateCommand implements Runnable {
           .put(
               "deleted_sequence",
               location.deletedSequence() < 0 ? null : (Long) location.deletedSequence())
-          .put("generation", location.isReachable() ? (Long) location.generation() : null);
-      rows.add(List.of(location.home().name(), location.home().rack(), describeVersion(location)));
+          .put("generation", location.isReachable() ? (Long) location.generation() : null)
+          .put("value_hash", sequence == null ? null : formatValueHash(location));
+      String version = describeVersion(location) + describeValue(location, locations);
+      rows.add(List.of(location.home().name(), location.home().rack(), version));
     }
     output.printResult(json, () -> "Partition " + partition + "\n" + Output.formatTable(rows));
+  }
+
+  /** Returns an empty string unless the home's version has two values. */
+  private static String describeValue(Location location, List<Location> locations) {
+    boolean hasOtherValue =
+        locations.stream()
+            .filter(it -> it.getVersion().equals(location.getVersion()))
+            .anyMatch(it -> it.valueHash() != location.valueHash());
+    return hasOtherValue || location.isConflict()
+        ? " (value %s)".formatted(formatValueHash(location))
+        : "";
+  }
+
+  private static String formatValueHash(Location location) {
+    return location.isConflict() ? "unknown" : "%016x".formatted(location.valueHash());
   }
 
   private static String describeVersion(Location location) {

@@ -90,6 +90,7 @@ public final class FaultTestRun {
         report.put("faults", injection.join());
         Stream<String> keys = Stream.concat(workload.streamKeys(), lifeCycleKeys.join().stream());
         report.put("life_cycle_key_count", lifeCycleKeys.join().size());
+        deleteConflictingKeys(lifeCycleKeys.join(), recorder);
         waitUntilConverged(admin);
         inspectReplicas(keys, recorder);
         try (var transport = new ClientTransport(cluster.getClientOptions())) {
@@ -147,6 +148,30 @@ public final class FaultTestRun {
     }
     injector.waitUntilRecovered();
     return counts;
+  }
+
+  /** The homes of a key with a conflict marker differ until it has a higher version. */
+  private void deleteConflictingKeys(List<String> keys, HistoryRecorder recorder) {
+    try (LumenClient client = LumenClient.connect(cluster.getClientOptions())) {
+      for (String key : keys) {
+        byte[] keyBytes = key.getBytes(US_ASCII);
+        if (client.locate(keyBytes).stream().anyMatch(Location::isConflict)) {
+          printEvent("deleting %s, whose version has two values".formatted(key));
+          long sendNanos = System.nanoTime();
+          Outcome outcome = client.delete(keyBytes);
+          recorder.record(
+              new Operation(
+                  sendNanos,
+                  System.nanoTime(),
+                  "conflicts",
+                  Operation.Kind.DELETE,
+                  key,
+                  Operation.NO_VERSION,
+                  0,
+                  outcome));
+        }
+      }
+    }
   }
 
   private void waitUntilConverged(AdminClient admin) {

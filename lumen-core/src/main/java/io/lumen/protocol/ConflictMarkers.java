@@ -14,7 +14,7 @@ public final class ConflictMarkers {
       "the key's version has two values, and the saved one is unknown; write a higher version";
 
   /** "CONFLICT" in ASCII. */
-  private static final long VALUE_HASH = 0x5443_494C_464E_4F43L;
+  public static final long VALUE_HASH = 0x5443_494C_464E_4F43L;
 
   private ConflictMarkers() {}
 

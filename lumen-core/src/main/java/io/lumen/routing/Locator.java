@@ -130,6 +130,12 @@ final class Locator {
     reportedVersions.add(version);
     return version.isDeleted()
         ? new Location(home, true, Records.ABSENT, version.sequence(), version.generation())
-        : new Location(home, true, version.sequence(), Records.ABSENT, version.generation());
+        : new Location(
+            home,
+            true,
+            version.sequence(),
+            Records.ABSENT,
+            version.generation(),
+            Records.getValueHash(body, body.position()));
   }
 }

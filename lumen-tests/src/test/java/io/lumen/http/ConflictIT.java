@@ -120,6 +120,8 @@ class ConflictIT {
     assertThat(runCommand("get", "a", "tied").assertFailure("CONFLICT").output())
         .isEqualTo("a\t1\tv\ntied\t(CONFLICT)\n");
 
+    assertThat(runCommand("locate", "tied").assertSuccess().output()).contains("7 (value unknown)");
+
     Path file = directory.resolve("all.csv");
     assertExportOmitsTiedKey(runCommand("export", file), file);
     Path keyFile = Files.writeString(directory.resolve("keys"), "a\ntied\nb\n");

@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.ChangePage;
+import io.lumen.client.Location;
 import io.lumen.client.RecordList;
 import io.lumen.feed.ChangeFeed;
 import io.lumen.feed.FeedFilter;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.ring.PartitionRange;
 import io.lumen.routing.ReadResult;
@@ -130,6 +132,12 @@ class TiedValuesTest extends RawRecordFixture {
     assertThat(inspectRecord(getNode(0), TIED_KEY).isConflict(0)).isTrue();
     assertNodeHolds(getNode(1), saved);
     assertNodeHolds(getNode(2), earlier);
+    assertThat(callRouter(() -> client.router().locate(TIED_KEY)))
+        .extracting(Location::valueHash)
+        .containsExactlyInAnyOrder(
+            ConflictMarkers.VALUE_HASH,
+            Records.getValueHash(saved.getBuffer(), 0),
+            Records.getValueHash(earlier.getBuffer(), 0));
   }
 
   /** Repair runs meanwhile, and node 0 becomes DOWN. */
