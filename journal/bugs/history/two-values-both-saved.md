@@ -29,4 +29,12 @@ The homes end in the same state, and the client gets the same replies. So one of
 | Never infer `SAVED` | A sole writer's rising sequences get `SUPERSEDED` after a hedge or a lost reply. |
 | **Infer** | Two writers that break the contract, at the same time, can both get `SAVED`. |
 
-That argument covers only a real overtaking. The case with the other writer's 3 could be fixed if a vote named the version that superseded the record, which changes votes and forwarded replies. That was not tried.
+The first two were tried, as one changed line each:
+
+| Option | Result |
+|---|---|
+| A write that its cover shows as new keeps `needsCover` until its verdict | With 16 meters of 200 writes/s among 20,000 writes/s, the write p50 rose from 16 ms to the 5 s timeout, and 30,806 requests failed instead of none (one run each, on 3 CPUs). |
+| `recordVerdict` never turns `SUPERSEDED` into `SAVED` | 5 of the 19 cases of `WriteOrderTest` fail: a sole writer gets `SUPERSEDED` on slow links, and in its comparisons with sequential execution. |
+
+That argument covers only a real overtaking. The case with the other writer's 3 could be fixed if a vote named the version that superseded the record, which changes the apply step, votes and forwarded replies. That was not tried.
+A home cannot look that version up afterwards, because 5 usually follows in the same frame. Nor does "no attempt was repeated" exclude an overtaking: a read can write 5 back before the frame arrives.
