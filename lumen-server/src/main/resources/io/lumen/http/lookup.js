@@ -39,6 +39,9 @@ function createRecordLines(key, record) {
   if (record === null) return [createKeyLine(key, 'key has no reading')];
   const generation = hasGeneration(record) ? `generation ${record.generation}, ` : '';
   const received = record.received_at ? `, received ${formatTime(1000 * record.received_at)}` : '';
+  if (record.outcome) {
+    return [createKeyLine(key, `${generation}sequence ${record.sequence}: ${record.outcome}, this version has two values`)];
+  }
   const value = Uint8Array.from(atob(record.value_base64), (character) => character.charCodeAt(0));
   return [
     createKeyLine(key, `${generation}sequence ${record.sequence}${received}`),

@@ -136,6 +136,25 @@ class MajorityValueTest extends RawRecordFixture {
     assertThat(listValues(cluster.join(read).getRecordsOrThrow())).isEqualTo(listValues(saved));
   }
 
+  /** Only one home has the version, and its write-back arrives after a reset that never saw it. */
+  @Test
+  void readReturnsNoVersionThatAResetOvertook() {
+    storeRecords(getNode(2), earlier);
+    client = getNode(2).getGateway();
+    List<FrameRule> rules = new FrameHolds(cluster).holdInbound(getNode(0), FrameType.WRITE_BACK);
+    rules.addAll(new FrameHolds(cluster).holdInbound(getNode(1), FrameType.WRITE_BACK));
+    CompletableFuture<ReadResult> read = startRead(keys.subList(0, 1));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(20));
+    RecordList reset = new RecordList().addReset(keys.getFirst(), 32);
+    storeRecords(getNode(0), reset);
+    storeRecords(getNode(1), reset);
+
+    new FrameHolds(cluster).release(rules);
+
+    assertThat(rules).anyMatch(FrameRule::hasMatched);
+    assertThat(cluster.join(read).getVersion(0)).hasToString("32:none");
+  }
+
   @Test
   void earliestOfThreeValuesWins() {
     storeConflict(getNode(1));
