@@ -41,6 +41,9 @@ public final class StepQueue {
   /** Above this, the queueing delay of live requests rises steeply. */
   private static final double TARGET_UTILIZATION = 0.8;
 
+  /** Above this, live traffic may lack CPU time, so a catch-up gets only the routine share. */
+  private static final double MAX_CATCH_UP_UTILIZATION = 0.95;
+
   /** The time to fetch and store a record that was missed. */
   private static final long REPAIR_NANOS_PER_RECORD = 1000;
 
@@ -63,9 +66,12 @@ public final class StepQueue {
   /** No step begins after the steps of one turn have taken this long. */
   private static final long MAX_TURN_NANOS = MILLISECONDS.toNanos(1);
 
+  /** A fork and its join take as long as one task, but more tasks would delay live requests. */
+  private static final int UNLIMITED_TASKS_PER_THREAD = 4;
+
   private final Scheduler scheduler;
   private final LongSupplier recordCount;
-  private final int maxThreadCount;
+  private final int threadCount;
   private final ArrayDeque<Runnable> waitingSteps = new ArrayDeque<>();
   private ByteBuffer directBuffer = ByteBuffer.allocateDirect(0);
   private boolean isTurnUsed;
@@ -77,8 +83,8 @@ public final class StepQueue {
   /** The time from which the share allows another step. */
   private long nextStepNanos;
 
-  StepQueue(Scheduler scheduler, LongSupplier recordCount, int maxThreadCount) {
-    this.maxThreadCount = maxThreadCount;
+  StepQueue(Scheduler scheduler, LongSupplier recordCount, int threadCount) {
+    this.threadCount = threadCount;
     this.scheduler = scheduler;
     this.recordCount = recordCount;
     sampleStartNanos = scheduler.getNanos();
@@ -95,10 +101,17 @@ public final class StepQueue {
     double liveUtilization = Math.max(0, utilization - (double) stepNanos / (double) elapsedNanos);
     sampleStartNanos += elapsedNanos;
     stepNanos = 0;
+    double urgentShare =
+        urgency == Urgency.CATCH_UP
+            ? Math.clamp(
+                MAX_CATCH_UP_UTILIZATION - liveUtilization,
+                Urgency.ROUTINE.minShare,
+                urgency.minShare)
+            : urgency.minShare;
     double minShare =
         Math.clamp(
             (double) (recordCount.getAsLong() * REPAIR_NANOS_PER_RECORD) / FULL_REPAIR_NANOS,
-            urgency.minShare,
+            urgentShare,
             1);
     share = Math.max(minShare, TARGET_UTILIZATION - liveUtilization);
     return liveUtilization;
@@ -109,9 +122,12 @@ public final class StepQueue {
     hasSpareCpus = cpuShare >= SaturationDetector.MIN_CPU_SHARE;
   }
 
-  /** Returns how many threads one step may use. */
-  public int getThreadCount() {
-    return hasSpareCpus ? maxThreadCount : 1;
+  /** Returns how many requests or replies one step may share among the threads. */
+  public int getBatchSize() {
+    if (!hasSpareCpus || threadCount == 1) {
+      return 1;
+    }
+    return share < 1 ? threadCount : UNLIMITED_TASKS_PER_THREAD * threadCount;
   }
 
   /** Runs {@code step}, at once if it is the first of this turn. */
@@ -135,11 +151,12 @@ public final class StepQueue {
   /** {@code failureHandler} gets the message if a frame that has waited is malformed. */
   public void handleFrame(Frame frame, Consumer<Frame> handler, Consumer<String> failureHandler) {
     if (isTurnUsed) {
-      ByteBuffer body = BufferPool.take(frame.body().remaining()).put(frame.body().slice()).flip();
+      ByteBuffer body = retainBody(frame);
       waitingSteps.add(
           () -> {
             try {
-              handler.accept(frame.withBody(moveToDirectBuffer(body)));
+              handler.accept(frame.withBody(copyToDirectBuffer(body)));
+              BufferPool.recycle(body);
             } catch (ProtocolException e) {
               failureHandler.accept(String.valueOf(e.getMessage()));
             }
@@ -149,16 +166,19 @@ public final class StepQueue {
     }
   }
 
+  /** Returns a copy from the {@link BufferPool}, which no young collection has to copy again. */
+  public static ByteBuffer retainBody(Frame frame) {
+    return BufferPool.take(frame.body().remaining()).put(frame.body().slice()).flip();
+  }
+
   /** The table's fast path takes only native memory. The body is valid until the next step. */
-  private ByteBuffer moveToDirectBuffer(ByteBuffer body) {
+  public ByteBuffer copyToDirectBuffer(ByteBuffer body) {
     if (directBuffer.capacity() < body.remaining()) {
       directBuffer =
           ByteBuffer.allocateDirect(BitUtil.findNextPositivePowerOfTwo(body.remaining()));
     }
     directBuffer.put(0, body, body.position(), body.remaining());
-    ByteBuffer moved = directBuffer.slice(0, body.remaining()).order(body.order());
-    BufferPool.recycle(body);
-    return moved;
+    return directBuffer.slice(0, body.remaining()).order(body.order());
   }
 
   private void runSteps(Runnable firstStep) {

@@ -376,8 +376,9 @@ public final class CatchUp {
         double skipped = pull.equals(pulls.getFirst()) ? 0 : skippedFraction;
         completedFractions.add(Math.max(0, pull.getCompletedFraction() - skipped) / (1 - skipped));
       }
-      int passCount =
-          adoptionCount + requiredCount + (nextCopy == null ? 0 : nextCopy.requiredCount);
+      // A catch-up can skip its second source, but usually waits for that one's scan.
+      int pullCount = isCopy ? requiredCount : Math.max(requiredCount, sources.size());
+      int passCount = adoptionCount + pullCount + (nextCopy == null ? 0 : nextCopy.requiredCount);
       return countPartitions(replicaSet)
           * (1
               - PassWeights.computeCompletedFraction(context.store, completedFractions, passCount));

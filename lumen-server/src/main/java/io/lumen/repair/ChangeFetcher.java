@@ -35,6 +35,9 @@ final class ChangeFetcher extends Fetcher {
   /** The most records of one sub-table, which has the finest stored digest. */
   private static final int SUB_TABLE_RECORDS = 1536;
 
+  /** A {@link Progress}, and the source's microseconds. */
+  private static final int REPLY_HEADER_BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
+
   private static final int LISTING_COST_BYTES = Long.BYTES + BackgroundBudget.SCAN_COST_BYTES;
 
   /**
@@ -122,15 +125,6 @@ final class ChangeFetcher extends Fetcher {
       }
     }
 
-    /** Removes and returns the part of the first interval before {@code end}. */
-    private static Interval removePrefix(ArrayDeque<Interval> queue, long end) {
-      Interval first = queue.removeFirst();
-      if (end < first.to()) {
-        queue.addFirst(new Interval(end, first.to()));
-      }
-      return new Interval(first.from(), end);
-    }
-
     @Override
     public FrameType getType() {
       return FrameType.FETCH_CHANGES;
@@ -173,6 +167,13 @@ final class ChangeFetcher extends Fetcher {
     }
 
     @Override
+    public FetchedRecords findRecords(ByteBuffer reply) {
+      int start = Math.min(REPLY_HEADER_BYTES, reply.limit());
+      fetched.records = reply.slice(start, reply.limit() - start).order(reply.order());
+      return fetched;
+    }
+
+    @Override
     public void applyReply(ByteSource reply, Consumer<Boolean> completion) {
       Progress progress = readProgress(reply);
       sourceNanos = MICROSECONDS.toNanos(reply.getInt());
@@ -186,7 +187,6 @@ final class ChangeFetcher extends Fetcher {
           offset += size;
         }
       }
-      long appliedBytes = store.getAppliedBytes();
       storeRecords(
           records,
           progress,
@@ -201,7 +201,7 @@ final class ChangeFetcher extends Fetcher {
             }
             completion.accept(hasSucceeded);
           });
-      long unusedBytes = records.limit() - (store.getAppliedBytes() - appliedBytes);
+      long unusedBytes = records.limit() - fetched.loggedBytes;
       listsAllRecords |=
           2 * unusedBytes > maxBytes && unusedBytes > LISTING_COST_BYTES * scan.getStoredCount();
     }

@@ -4,6 +4,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.FrameType;
 import io.lumen.storage.ChangeReader;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -12,7 +13,10 @@ interface Exchange {
   /**
    * Takes its intervals when it is created, and reads the table on any thread before it is built.
    */
-  interface Scan extends Exchange, Consumer<ChangeReader> {}
+  interface Scan extends Exchange, Consumer<ChangeReader> {
+    /** Returns the records of {@code reply}, which may be stored before {@link #applyReply}. */
+    FetchedRecords findRecords(ByteBuffer reply);
+  }
 
   FrameType getType();
 

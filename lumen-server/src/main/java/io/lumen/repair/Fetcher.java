@@ -34,6 +34,32 @@ abstract class Fetcher {
   }
 
   /**
+   * Removes and returns the first intervals, up to the end of a partition that they start within.
+   */
+  List<Interval> removeRestOfPartition() {
+    List<Interval> removed = new ArrayList<>();
+    if (!queuedIntervals.isEmpty()) {
+      long from = queuedIntervals.getFirst().from();
+      long end = Positions.getStart(Positions.getPartition(Math.max(0, from - 1)) + 1);
+      while (!queuedIntervals.isEmpty()
+          && queuedIntervals.getFirst().from() >= from
+          && queuedIntervals.getFirst().from() < end) {
+        removed.add(removePrefix(queuedIntervals, Math.min(end, queuedIntervals.getFirst().to())));
+      }
+    }
+    return removed;
+  }
+
+  /** Removes and returns the part of the first interval before {@code end}. */
+  static Interval removePrefix(ArrayDeque<Interval> queue, long end) {
+    Interval first = queue.removeFirst();
+    if (end < first.to()) {
+      queue.addFirst(new Interval(end, first.to()));
+    }
+    return new Interval(first.from(), end);
+  }
+
+  /**
    * The start of a reply.
    *
    * @param reachedPosition where the source stopped in the first incomplete interval, if any
@@ -42,6 +68,7 @@ abstract class Fetcher {
 
   abstract class FetchExchange implements Exchange {
     final List<Interval> intervals = new ArrayList<>();
+    final FetchedRecords fetched = new FetchedRecords();
     final int maxBytes;
 
     FetchExchange(int maxBytes) {
@@ -70,8 +97,9 @@ abstract class Fetcher {
 
     /** Stores {@code records}, and then queues what the source has not reached. */
     void storeRecords(ByteBuffer records, Progress progress, Consumer<Boolean> completion) {
+      fetched.records = records;
       receiver.storeRecords(
-          records,
+          fetched,
           maxBytes,
           hasSucceeded -> {
             if (hasSucceeded) {

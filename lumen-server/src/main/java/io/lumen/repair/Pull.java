@@ -3,14 +3,17 @@ package io.lumen.repair;
 import io.lumen.network.Link;
 import io.lumen.network.LinkPool;
 import io.lumen.peer.NodeContext;
+import io.lumen.peer.StepQueue;
 import io.lumen.peer.StoreUsage;
 import io.lumen.peer.Watermark;
+import io.lumen.protocol.BufferPool;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Positions;
+import io.lumen.protocol.ProtocolException;
 import io.lumen.protocol.Status;
 import io.lumen.repair.Fingerprinter.Scope;
 import io.lumen.ring.PartitionRange;
@@ -19,6 +22,7 @@ import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.BackgroundBudget;
 import io.lumen.storage.BackgroundBudget.Priority;
 import io.lumen.storage.RecordStore;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -108,6 +112,9 @@ final class Pull {
 
   record Step(boolean hasSucceeded, long scannedRecordCount) {}
 
+  private record WaitingReply(
+      Exchange.Scan exchange, ByteBuffer body, Consumer<Boolean> completion) {}
+
   /** Leaves wait for this many others, so that few differences do not cost a round trip each. */
   private static final int MIN_FETCH_INTERVALS = 64;
 
@@ -119,6 +126,11 @@ final class Pull {
 
   /** A longer wait in the step queues shrinks the window, so that requests do not time out. */
   private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The budget knows no single link, so a pull begins with a step that a few kB/s can carry. */
+  private static final int FIRST_STEP_BYTES = 4 << 10;
+
+  private static final int STEP_GROWTH_FACTOR = 4;
 
   private final NodeContext context;
   private final RecordStore store;
@@ -136,6 +148,7 @@ final class Pull {
   private final Fetcher fetcher;
   private final DigestDescent descent;
   private final List<Exchange> activeExchanges = new ArrayList<>();
+  private final StepBatcher<WaitingReply> waitingReplies;
 
   /** Null until the source has answered. */
   private @Nullable Watermark start;
@@ -146,6 +159,8 @@ final class Pull {
   private long progressNanos;
   private boolean hasRequestedSourceBytes;
   private int slowStepCount;
+  private long stepLimitBytes = FIRST_STEP_BYTES;
+  private long minRoundTripNanos = Long.MAX_VALUE;
 
   /** The commit that holds the records of the previous step. */
   private long previousStepCommit;
@@ -156,6 +171,7 @@ final class Pull {
     this.store = context.store;
     this.link = link;
     this.replicaSet = replicaSet;
+    waitingReplies = new StepBatcher<>(context.steps, this::applyReplies);
     epoch = context.currentRing.getEpoch();
     progressNanos = context.scheduler.getNanos();
     upperBound = owner.getUpperBound(link.getDiskId());
@@ -270,8 +286,8 @@ final class Pull {
    * failed step calls back at once, and is redone.
    */
   void step(Consumer<Step> callback) {
-    // Waiting for a free slot for each thread leaves at least three quarters of the window in use.
-    int batchSize = Math.clamp(countSlots() / 4, 1, context.steps.getThreadCount());
+    // Waiting for the free slots of a batch leaves at least three quarters of the window in use.
+    int batchSize = Math.clamp(countSlots() / 4, 1, context.steps.getBatchSize());
     if (!isRequestQueued && canSendRequest(batchSize)) {
       isRequestQueued = true;
       // Behind a burst of replies, the request would leave the source idle.
@@ -286,19 +302,22 @@ final class Pull {
     }
   }
 
-  /** Builds up to one request for each thread. */
+  /** Builds a batch of requests for different partitions, whose replies can be stored at once. */
   private void sendRequests(Consumer<Step> callback) {
     long startNanos = context.scheduler.getNanos();
     List<Exchange.Scan> scans = new ArrayList<>();
-    for (int count = context.steps.getThreadCount(); count > 0 && canSendRequest(1); count--) {
+    List<Interval> skippedIntervals = new ArrayList<>();
+    for (int count = context.steps.getBatchSize(); count > 0 && canSendRequest(1); count--) {
       Exchange exchange = createExchange();
       activeExchanges.add(exchange);
       if (exchange instanceof Exchange.Scan scan) {
         scans.add(scan);
+        skippedIntervals.addAll(count > 1 ? fetcher.removeRestOfPartition() : List.of());
       } else {
         sendRequest(exchange, startNanos, callback);
       }
     }
+    skippedIntervals.reversed().forEach(fetcher.queuedIntervals::addFirst);
     store.scanChanges(scans);
     scans.forEach(scan -> sendRequest(scan, startNanos, callback));
   }
@@ -322,7 +341,9 @@ final class Pull {
   }
 
   private int countSlots() {
-    return Math.ceilDiv(getStepCount(), owner.countConcurrentPulls());
+    return stepLimitBytes < BackgroundBudget.MAX_OVERLAPPING_STEP_BYTES
+        ? 1
+        : Math.ceilDiv(getStepCount(), owner.countConcurrentPulls());
   }
 
   /** Returns how many steps share the budget's window. The commit buffer bounds their memory. */
@@ -337,7 +358,7 @@ final class Pull {
   }
 
   private Exchange createExchange() {
-    int stepBytes = owner.getBudget().getStepBytes(getStepCount());
+    int stepBytes = (int) Math.min(owner.getBudget().getStepBytes(getStepCount()), stepLimitBytes);
     if (start == null) {
       return new WatermarkExchange();
     }
@@ -352,7 +373,7 @@ final class Pull {
     var request = new ByteSink();
     long scannedCount = exchange.buildRequest(request);
     int requestBytes = request.getSize();
-    long roundTripNanos = link.getMinRoundTripNanos();
+    long sendNanos = context.scheduler.getNanos();
     context.statistics.repairRecordsScanned += scannedCount;
     context.statistics.repairBytesSent += Frame.HEADER_BYTES + requestBytes;
     link.send(
@@ -361,12 +382,10 @@ final class Pull {
         request.toBuffer(),
         (_, reply) -> {
           long replyNanos = context.scheduler.getNanos();
-          if (reply == null) {
-            owner.getBudget().failStep(replyNanos - startNanos);
-          }
           int replyBytes = reply == null ? 0 : reply.getSize();
           long costBytes =
               requestBytes + replyBytes + scannedCount * BackgroundBudget.SCAN_COST_BYTES;
+          measureLink(reply != null, replyNanos - sendNanos, costBytes);
           handleReply(
               reply,
               exchange,
@@ -376,11 +395,7 @@ final class Pull {
                   long queueNanos =
                       exchange.getSourceNanos() + context.scheduler.getNanos() - replyNanos;
                   yieldToLiveTraffic(
-                      startNanos,
-                      roundTripNanos,
-                      queueNanos,
-                      costBytes,
-                      () -> callback.accept(step));
+                      startNanos, queueNanos, costBytes, () -> callback.accept(step));
                   if (owner.getPriority() != Priority.MINIMUM) {
                     step(callback);
                   }
@@ -389,6 +404,18 @@ final class Pull {
                 }
               });
         });
+  }
+
+  private void measureLink(boolean hasReply, long latencyNanos, long costBytes) {
+    if (!hasReply) {
+      stepLimitBytes = FIRST_STEP_BYTES;
+      return;
+    }
+    minRoundTripNanos = Math.min(minRoundTripNanos, latencyNanos);
+    if (STEP_GROWTH_FACTOR * (latencyNanos - minRoundTripNanos)
+        < BackgroundBudget.MAX_LATENCY_NANOS) {
+      stepLimitBytes = Math.max(stepLimitBytes, STEP_GROWTH_FACTOR * costBytes);
+    }
   }
 
   private void handleReply(@Nullable Frame reply, Exchange exchange, Consumer<Boolean> callback) {
@@ -411,6 +438,9 @@ final class Pull {
     if (reply == null || reply.status() != Status.OK) {
       completion.accept(false);
       return;
+    } else if (exchange instanceof Exchange.Scan scan && context.steps.getBatchSize() > 1) {
+      waitingReplies.addItem(new WaitingReply(scan, StepQueue.retainBody(reply), completion));
+      return;
     }
     context.steps.handleFrame(
         reply,
@@ -423,6 +453,26 @@ final class Pull {
           link.close(reason);
           completion.accept(false);
         });
+  }
+
+  private void applyReplies(List<WaitingReply> replies) {
+    List<FetchedRecords> records =
+        replies.stream().map(it -> it.exchange().findRecords(it.body())).toList();
+    if (replies.size() > 1 && !isCancelled) {
+      receiver.storeConcurrently(records);
+    }
+    for (int index = 0; index < replies.size() && !isCancelled; index++) {
+      WaitingReply reply = replies.get(index);
+      boolean isStored = records.get(index).endOffset == records.get(index).records.limit();
+      ByteBuffer body = isStored ? reply.body() : context.steps.copyToDirectBuffer(reply.body());
+      try {
+        reply.exchange().applyReply(new ByteSource(body), reply.completion());
+      } catch (ProtocolException e) {
+        link.close(String.valueOf(e.getMessage()));
+        reply.completion().accept(false);
+      }
+      BufferPool.recycle(reply.body());
+    }
   }
 
   /** Once a partition's homes have changed, its fetched records may have been dropped. */
@@ -450,11 +500,7 @@ final class Pull {
    *     where a step delays no live request. The rest shows the load of the link and of this disk.
    */
   private void yieldToLiveTraffic(
-      long startNanos,
-      long roundTripNanos,
-      long queueNanos,
-      long costBytes,
-      Runnable continuation) {
+      long startNanos, long queueNanos, long costBytes, Runnable continuation) {
     yieldingCount++;
     BackgroundBudget budget = owner.getBudget();
     Priority priority = owner.getPriority();
@@ -472,7 +518,7 @@ final class Pull {
           boolean isSlow = budget.exceedsTargetLatency(priority, latencyNanos, batchingNanos);
           slowStepCount = Math.max(0, slowStepCount + (isSlow ? 1 : -1));
           long exemptNanos =
-              roundTripNanos
+              minRoundTripNanos
                   + Math.max(
                       batchingNanos, Math.min(queueNanos, MAX_QUEUE_NANOS) + batchingNanos / 2);
           context.scheduler.schedule(

@@ -6,7 +6,6 @@ import io.lumen.network.LinkPool;
 import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.RecordBatch;
-import io.lumen.protocol.Records;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.Admission.Verdict;
@@ -14,6 +13,7 @@ import io.lumen.storage.NativeRecordBatch;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -106,22 +106,26 @@ final class RecordReceiver {
     return hasSkippedLatestRecords;
   }
 
+  /** Stores what it can on several threads. {@link #storeRecords} must follow for each reply. */
+  void storeConcurrently(List<FetchedRecords> replies) {
+    store.getParallelCopier().writeCopies(replies, owner.getPurpose(), conflictRule);
+  }
+
   /**
    * Passes false to {@code completion} if the fetch must be repeated.
    *
    * @param maxBytes the byte limit of the fetch
    */
-  void storeRecords(ByteBuffer records, int maxBytes, Consumer<Boolean> completion) {
+  void storeRecords(FetchedRecords fetched, int maxBytes, Consumer<Boolean> completion) {
     Link thirdHome = owner.findThirdHome(sourceDiskId);
     RefusedRecords refused =
         thirdHome == null ? null : new RefusedRecords(replicaSet, thirdHome, context.directory);
-    var conflictKeys = new RecordList();
-    Verdict verdict = writeBatches(records, maxBytes, refused, conflictKeys);
+    Verdict verdict = writeBatches(fetched, maxBytes, refused);
     boolean isFull = verdict == Verdict.FULL && !owner.getPurpose().isRepair();
     Consumer<Boolean> continuation =
         isStored ->
             resolveConflicts(
-                conflictKeys,
+                fetched.conflictKeys,
                 isDecided ->
                     completion.accept(
                         isStored && (isDecided || owner.findCopyWriter(sourceDiskId) == null)));
@@ -152,48 +156,40 @@ final class RecordReceiver {
   /**
    * Stores the admitted records, and adds the others to {@code refused}. Returns BUSY if it has
    * stopped early, and otherwise FULL if it has refused a record.
-   *
-   * @param conflictKeys receives the keys whose stored version has another value
    */
   private Verdict writeBatches(
-      ByteBuffer records, int maxBytes, @Nullable RefusedRecords refused, RecordList conflictKeys) {
+      FetchedRecords fetched, int maxBytes, @Nullable RefusedRecords refused) {
+    ByteBuffer records = fetched.records;
     isRestoring = false;
     hasSkippedLatestRecords = false;
     if (!records.hasRemaining()) {
       return Verdict.ADMITTED;
     }
     Purpose purpose = owner.getPurpose();
-    var batch = new NativeRecordBatch();
-    var results = new WriteResult[RecordBatch.MAX_RECORDS];
     Verdict worstVerdict = Verdict.ADMITTED;
-    long appliedBytes = store.getAppliedBytes();
-    int appliedCount = 0;
-    for (int offset = 0; offset < records.limit() && worstVerdict != Verdict.BUSY; ) {
-      int startOffset = offset;
-      offset = batch.wrapPrefix(records, startOffset, records.limit(), 0);
+    while (fetched.endOffset < records.limit() && worstVerdict != Verdict.BUSY) {
+      var batch = new NativeRecordBatch();
+      var results = new WriteResult[RecordBatch.MAX_RECORDS];
+      batch.wrapPrefix(records, fetched.endOffset, records.limit(), 0);
       int partEnd = store.findPartEnd(batch, 0);
       if (partEnd < batch.getCount()) {
-        offset = batch.wrapPrefix(records, startOffset, batch.getOffset(partEnd), 0);
+        batch.wrapPrefix(records, fetched.endOffset, batch.getOffset(partEnd), 0);
       }
       Verdict verdict = store.admit(batch, purpose, conflictRule);
+      long appliedBytes = store.getAppliedBytes();
       store.writeAdmitted(batch, false, results);
+      fetched.onStored(batch, results, (int) (store.getAppliedBytes() - appliedBytes));
       if (refused != null) {
         refused.addRecords(batch, results);
-      }
-      for (int index = 0; index < batch.getCount(); index++) {
-        appliedCount += results[index] == WriteResult.APPLIED ? 1 : 0;
-        if (results[index] == WriteResult.CONFLICT) {
-          conflictKeys.addKey(Records.copyKey(batch.getBuffer(), batch.getOffset(index)));
-        }
       }
       worstVerdict = verdict == Verdict.ADMITTED ? worstVerdict : verdict;
       hasOmittedRecords |= verdict == Verdict.FULL;
       hasRefusedRepair |= verdict == Verdict.FULL && purpose.isRepair();
       hasRefusedStoredKey |= verdict == Verdict.FULL && store.hasRefusedStoredKey(batch);
     }
-    long newBytes = store.getAppliedBytes() - appliedBytes;
-    isRestoring = appliedCount >= MIN_RESTORED_RECORDS || 2 * newBytes >= maxBytes;
-    hasSkippedLatestRecords = purpose.isRepair() && newBytes == 0;
+    isRestoring =
+        fetched.appliedCount >= MIN_RESTORED_RECORDS || 2 * fetched.loggedBytes >= maxBytes;
+    hasSkippedLatestRecords = purpose.isRepair() && fetched.loggedBytes == 0;
     storeNanos = context.scheduler.getNanos();
     context.committer.requestCommit();
     return worstVerdict;

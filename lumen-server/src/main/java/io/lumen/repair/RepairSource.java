@@ -3,7 +3,9 @@ package io.lumen.repair;
 import io.lumen.peer.Call;
 import io.lumen.peer.EpochFence;
 import io.lumen.peer.NodeContext;
+import io.lumen.peer.StepQueue;
 import io.lumen.peer.VotingState;
+import io.lumen.protocol.BufferPool;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
@@ -16,7 +18,6 @@ import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,7 +45,7 @@ public final class RepairSource {
   private final VotingState voting;
   private final EpochFence epochFence;
 
-  private final ArrayDeque<WaitingFetch> waitingFetches = new ArrayDeque<>();
+  private final StepBatcher<WaitingFetch> waitingFetches;
 
   /** The record bytes logged in this run as of the latest watermark request, or -1. */
   private long loggedRecordBytes = -1;
@@ -58,6 +59,7 @@ public final class RepairSource {
     this.context = context;
     this.voting = voting;
     this.epochFence = epochFence;
+    waitingFetches = new StepBatcher<>(context.steps, this::answerFetches);
   }
 
   /**
@@ -166,16 +168,15 @@ public final class RepairSource {
    * and the records that the puller lacks.
    */
   public void handleFetchChanges(Call call, Frame frame) {
-    waitingFetches.add(new WaitingFetch(call, frame.copy(), context.scheduler.getNanos()));
-    context.steps.submitStep(this::answerWaitingFetches);
+    waitingFetches.addItem(
+        new WaitingFetch(
+            call, frame.withBody(StepQueue.retainBody(frame)), context.scheduler.getNanos()));
   }
 
-  /** Answers one request on each thread. The steps of all but the first then find none. */
-  private void answerWaitingFetches() {
+  private void answerFetches(List<WaitingFetch> batch) {
     List<WaitingFetch> fetches = new ArrayList<>();
     List<ChangeReply> replies = new ArrayList<>();
-    while (!waitingFetches.isEmpty() && fetches.size() < context.steps.getThreadCount()) {
-      WaitingFetch fetch = waitingFetches.remove();
+    for (WaitingFetch fetch : batch) {
       try {
         var reply = new ChangeReply(context.store, new ByteSource(fetch.frame().body()));
         if (reply.getIntervals().stream()
@@ -194,12 +195,21 @@ public final class RepairSource {
   }
 
   private void sendChanges(WaitingFetch fetch, ChangeReply reply) {
+    BufferPool.recycle(fetch.frame().body());
     context.statistics.repairRecordsSent += reply.getRecordCount();
     context.statistics.repairRecordsScanned += reply.getScannedCount();
-    replyWhenFlushed(
-        fetch.call(),
-        reply.getSink(),
-        () -> reply.setSourceNanos(context.scheduler.getNanos() - fetch.arrivalNanos()));
+    ByteSink sink = reply.getSink();
+    context.statistics.repairBytesSent += Frame.HEADER_BYTES + sink.getSize();
+    // Encrypting takes as long as scanning, so it is a step too. It precedes those that add
+    // replies.
+    Runnable sendStep =
+        () -> {
+          reply.setSourceNanos(context.scheduler.getNanos() - fetch.arrivalNanos());
+          fetch.call().reply(sink.toBuffer());
+          fetch.call().connection().flush();
+          sink.release();
+        };
+    context.committer.runWhenFlushed(sink, () -> context.steps.submitFirstStep(sendStep));
   }
 
   /** The request is that of a {@link StoredKeyFetcher}. */
@@ -302,15 +312,10 @@ public final class RepairSource {
   }
 
   private void replyWhenFlushed(Call call, ByteSink reply) {
-    replyWhenFlushed(call, reply, () -> {});
-  }
-
-  private void replyWhenFlushed(Call call, ByteSink reply, Runnable sendListener) {
     context.statistics.repairBytesSent += Frame.HEADER_BYTES + reply.getSize();
     context.committer.runWhenFlushed(
         reply,
         () -> {
-          sendListener.run();
           call.reply(reply.toBuffer());
           reply.release();
         });

@@ -49,7 +49,7 @@ public final class BackgroundBudget {
   private static final long TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(40);
 
   /** A slower step shrinks whatever the minimum rate, because a request would soon time out. */
-  private static final long MAX_LATENCY_NANOS = Link.REQUEST_TIMEOUT_NANOS / 5;
+  public static final long MAX_LATENCY_NANOS = Link.REQUEST_TIMEOUT_NANOS / 5;
 
   /** Bounds the delay of the first requests that reach an idle node. */
   private static final long URGENT_TARGET_LATENCY_NANOS = MILLISECONDS.toNanos(200);
@@ -177,13 +177,6 @@ public final class BackgroundBudget {
       setWindowBytes(windowBytes + stepBytes * (mustYield ? 0.25 : 1));
     }
     return 0;
-  }
-
-  /** Records a step without a reply. If it was too large for the link, the next one is not. */
-  public void failStep(long latencyNanos) {
-    if (latencyNanos > MAX_LATENCY_NANOS) {
-      setWindowBytes(MIN_STEP_BYTES);
-    }
   }
 
   private void setWindowBytes(double byteCount) {

@@ -54,7 +54,7 @@ final class CommitBuffer {
     return highestTime;
   }
 
-  private static int countBytes(RecordBatch batch, BitSet skippedIndexes) {
+  static int countBytes(RecordBatch batch, BitSet skippedIndexes) {
     int length = batch.getByteCount();
     for (int index = -1; (index = skippedIndexes.nextSetBit(index + 1)) >= 0; ) {
       length -= batch.getSize(index);

@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,17 +79,18 @@ final class ParallelScanner {
   void scanChanges(
       List<? extends Consumer<ChangeReader>> scans,
       Function<IntervalQueries, ChangeReader> readerFactory) {
-    List<ChangeReader> readers =
-        IntStream.range(0, scans.size())
-            .mapToObj(index -> readerFactory.apply(getScanner(index).queries))
-            .toList();
-    workers.runTasks(
-        scans.size(), scans.size(), index -> scans.get(index).accept(readers.get(index)));
+    runParts(
+        scans.size(),
+        scans.size(),
+        (scanner, index) -> scans.get(index).accept(readerFactory.apply(scanner.queries)));
   }
 
   private void scanParts(int partCount, long recordCount, ObjIntConsumer<ThreadScanner> task) {
-    int threadCount =
-        Math.clamp(recordCount / MIN_RECORDS_PER_THREAD, 1, Math.min(partCount, scanners.length));
+    runParts(partCount, Math.clamp(recordCount / MIN_RECORDS_PER_THREAD, 1, scanners.length), task);
+  }
+
+  private void runParts(int partCount, int maxThreadCount, ObjIntConsumer<ThreadScanner> task) {
+    int threadCount = Math.min(maxThreadCount, Math.min(partCount, scanners.length));
     var nextPart = new AtomicInteger();
     workers.runTasks(
         threadCount,

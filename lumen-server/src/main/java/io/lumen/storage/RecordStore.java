@@ -61,6 +61,7 @@ public final class RecordStore implements AutoCloseable {
   private final RecordApplier applier;
   private final DisplacementLimit displacementLimit;
   private final ParallelAccess parallelAccess;
+  private final ParallelCopier parallelCopier;
   private LongSupplier arrivalClock;
   private boolean isClosed;
 
@@ -133,6 +134,9 @@ public final class RecordStore implements AutoCloseable {
             highestTime,
             liveTraffic,
             this::readReceiveTime);
+    parallelCopier =
+        new ParallelCopier(
+            table, allocator, log, applier, admission, cleaner, highestTime, workers);
     scrubber =
         new LogScrubber(
             disk, config, eventLoop, directory, segments, log, cleaner, createBackgroundBudget());
@@ -425,6 +429,10 @@ public final class RecordStore implements AutoCloseable {
     return rejectedCount;
   }
 
+  public ParallelCopier getParallelCopier() {
+    return parallelCopier;
+  }
+
   public ParallelAccess getParallelAccess() {
     return parallelAccess;
   }
@@ -535,7 +543,9 @@ public final class RecordStore implements AutoCloseable {
         .collectChanges(from, to, afterCommit, throughCommit, maxRecords, maxBytes);
   }
 
-  /** Runs up to {@link #getScanThreadCount} scans concurrently, and returns when all have ended. */
+  /**
+   * Shares the scans among {@link #getScanThreadCount} threads, and returns when all have ended.
+   */
   public void scanChanges(List<? extends Consumer<ChangeReader>> scans) {
     scanner.scanChanges(scans, this::createChangeReader);
   }

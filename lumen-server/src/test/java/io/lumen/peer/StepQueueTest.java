@@ -27,6 +27,7 @@ class StepQueueTest {
     "1, ROUTINE, 0, 0.1",
     "1, ROUTINE, 240000000, 0.5",
     "0.75, CATCH_UP, 0, 0.2",
+    "1, CATCH_UP, 0, 0.1",
     "1, UNLIMITED, 0, 1"
   })
   void stepsGetTheTimeThatLiveTrafficLeaves(
@@ -42,6 +43,20 @@ class StepQueueTest {
     double share = (double) (stepCount * STEP_NANOS) / (double) scheduler.getNanos();
     assertThat(share).isCloseTo(expectedShare, within(0.02));
     assertThat(queue.recordLoad(1, urgency)).isCloseTo(1 - share, within(0.001));
+  }
+
+  /** A timer fires only after the event loop has handled its input. */
+  @Test
+  void lateTimersDoNotReduceTheShare() {
+    queue.recordLoad(0.6, Urgency.ROUTINE);
+
+    queue.submitStep(this::runRepeatingStep);
+    while (scheduler.getNanos() < SECONDS.toNanos(1)) {
+      scheduler.advanceTime(3 * STEP_NANOS);
+    }
+
+    double share = (double) (stepCount * STEP_NANOS) / (double) scheduler.getNanos();
+    assertThat(share).isCloseTo(0.2, within(0.02));
   }
 
   @Test

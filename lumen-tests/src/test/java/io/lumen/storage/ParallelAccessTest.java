@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.network.WorkerThreads;
+import io.lumen.protocol.ConflictRule;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares a store that runs groups on real threads with one that applies single batches. */
 class ParallelAccessTest {
@@ -159,6 +161,97 @@ class ParallelAccessTest {
         assertThat(readVersions(replayed)).isEqualTo(readVersions(serial));
       }
     }
+  }
+
+  /** A fetch reply, which counts the bytes that were stored. */
+  private static final class Reply implements ParallelCopier.Input {
+    final ByteBuffer records;
+    int endOffset;
+    long loggedBytes;
+
+    Reply(RecordList list) {
+      records = list.getBuffer().slice(0, list.getByteCount()).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    @Override
+    public ByteBuffer getRecords() {
+      return records;
+    }
+
+    @Override
+    public void onStored(RecordBatch part, WriteResult[] results, int partLoggedBytes) {
+      endOffset += part.getByteCount();
+      loggedBytes += partLoggedBytes;
+    }
+  }
+
+  /** The first rule is independent of the order. With the second, the log must have the table's. */
+  @ParameterizedTest
+  @EnumSource(names = {"EARLIER_RECEIVE_TIME", "PREFER_INCOMING"})
+  void copierHasTheTableOfOneThreadAndItsLogReplaysIt(ConflictRule rule) {
+    List<String> versions;
+    try (RecordStore serial = openStore("serial", CONFIG);
+        RecordStore parallel = openStore("parallel", CONFIG)) {
+      for (int phase = 0; phase < PHASE_COUNT / 2; phase++) {
+        List<Reply> replies = createReplies(1 + phase / 2);
+        scheduler.runUntil(
+            () ->
+                parallel.admitOverwrites(1 << 20, Admission.Purpose.COPY)
+                    == Admission.Verdict.ADMITTED);
+        long appliedBytes = parallel.getAppliedBytes();
+        parallel.getParallelCopier().writeCopies(replies, Admission.Purpose.COPY, rule);
+
+        assertThat(replies).allMatch(it -> it.endOffset == it.records.limit());
+        assertThat(replies.stream().mapToLong(it -> it.loggedBytes).sum())
+            .isEqualTo(parallel.getAppliedBytes() - appliedBytes);
+        for (Reply reply : replies) {
+          var batch = new RecordBatch().wrapRecords(reply.records);
+          serial.write(batch, false, new WriteResult[batch.getCount()]);
+        }
+        commit(parallel);
+        commit(serial);
+      }
+      versions = readVersions(parallel);
+      assertThat(parallel.getRecordCount()).isEqualTo(serial.getRecordCount());
+      if (rule == ConflictRule.EARLIER_RECEIVE_TIME) {
+        assertThat(versions).isEqualTo(readVersions(serial));
+        assertThat(parallel.getDigest(0, Positions.END))
+            .isEqualTo(serial.getDigest(0, Positions.END));
+      }
+    }
+
+    try (RecordStore replayed = openStore("parallel", CONFIG)) {
+      assertThat(readVersions(replayed)).isEqualTo(versions);
+    }
+  }
+
+  @Test
+  void copierLeavesRecordsThatMightNotFitOrThatAHookMustSee() {
+    try (RecordStore small = openStore("small", CONFIG.withMemoryLimitBytes(512 << 10));
+        RecordStore hooked = openStore("hooked", CONFIG)) {
+      hooked.setApplyHook(new CountingHook());
+      for (RecordStore store : List.of(small, hooked)) {
+        store
+            .getParallelCopier()
+            .writeCopies(createReplies(1), Admission.Purpose.COPY, ConflictRule.PREFER_STORED);
+
+        assertThat(store.getRecordCount()).isZero();
+      }
+    }
+  }
+
+  /** All replies have runs of the same four partitions, and some of the same keys. */
+  private List<Reply> createReplies(int sequence) {
+    List<Reply> replies = new ArrayList<>();
+    while (replies.size() < 12) {
+      var records = new RecordList();
+      for (int index = 0; index < 400; index++) {
+        String key = "{%d}%d".formatted(index / 100, random.nextInt(KEY_COUNT / 4));
+        records.add(key.getBytes(UTF_8), sequence, new byte[random.nextInt(150)]);
+      }
+      replies.add(new Reply(records));
+    }
+    return replies;
   }
 
   /** With an older commit number, a read would return the version before its fsync. */
@@ -307,7 +400,7 @@ class ParallelAccessTest {
   private RecordStore openStore(String name, StorageConfig config) {
     FileDisk disk = FileDisk.open(directory.resolve(name), scheduler);
     RecordStore store =
-        RecordStore.open(disk, config, name, "rack", new SplittableRandom(0), scheduler);
+        RecordStore.open(disk, config, name, "rack", new SplittableRandom(0), scheduler, workers);
     store.setListener(
         new StorageListener() {
           @Override

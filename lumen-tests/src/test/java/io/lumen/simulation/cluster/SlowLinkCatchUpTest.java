@@ -5,25 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.storage.StorageConfig;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A link is slower than the minimum rate of a catch-up. */
 class SlowLinkCatchUpTest extends RawRecordFixture {
-  private static final int BATCH_COUNT = 30;
   private static final int BATCH_SIZE = 1000;
-  private static final long LINK_BYTES_PER_SECOND = 60_000;
 
   /** Its commit buffer allows steps of the maximum size. */
   private static final StorageConfig STORAGE_CONFIG =
       new StorageConfig(64 << 20, 256 << 10, false, 8 << 20, 8 << 20, 16 << 20, false);
 
-  @Test
-  void stepsStayWithinTheRequestTimeout() {
+  /** The second link cannot carry the first step within the timeout. */
+  @ParameterizedTest
+  @CsvSource({"60000, 30", "7000, 2"})
+  void stepsStayWithinTheRequestTimeout(long linkBytesPerSecond, int batchCount) {
     startCluster(3);
     restartNodesWith(STORAGE_CONFIG);
     SimulatedNode receiver = getNode(2);
     receiver.kill();
-    for (int batchIndex = 0; batchIndex < BATCH_COUNT; batchIndex++) {
+    for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
       var records = new RecordList();
       for (int index = 0; index < BATCH_SIZE; index++) {
         records.add("#%d-%d".formatted(batchIndex, index).getBytes(UTF_8), 1, new byte[200]);
@@ -32,10 +33,10 @@ class SlowLinkCatchUpTest extends RawRecordFixture {
     }
     runForSeconds(5);
 
-    receiver.setLinkBandwidth(LINK_BYTES_PER_SECOND);
+    receiver.setLinkBandwidth(linkBytesPerSecond);
     receiver.start();
 
     assertWithinSeconds(600, receiver::isVoting);
-    assertThat(receiver.getContext().store.getRecordCount()).isEqualTo(BATCH_COUNT * BATCH_SIZE);
+    assertThat(receiver.getContext().store.getRecordCount()).isEqualTo(batchCount * BATCH_SIZE);
   }
 }
