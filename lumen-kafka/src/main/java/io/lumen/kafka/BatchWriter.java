@@ -3,10 +3,10 @@ package io.lumen.kafka;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lumen.client.ClusterChangedException;
+import io.lumen.client.LumenClient;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
-import io.lumen.routing.RecordLifeCycle;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -137,7 +137,7 @@ final class BatchWriter {
    */
   private Readiness getReadiness(PendingRecord record) {
     try {
-      RecordLifeCycle.checkClock(record.generation(), record.time(), client.getUnixMillis());
+      LumenClient.checkClock(record.generation(), record.time(), client.getUnixMillis());
       return Readiness.READY;
     } catch (IllegalArgumentException e) {
       if (isWritableAfter(record, MAX_CLOCK_WAIT)) {
@@ -150,7 +150,7 @@ final class BatchWriter {
 
   private boolean isWritableAfter(PendingRecord record, Duration delay) {
     try {
-      RecordLifeCycle.checkClock(
+      LumenClient.checkClock(
           record.generation(), record.time(), client.getUnixMillis() + delay.toMillis());
       return true;
     } catch (IllegalArgumentException e) {
