@@ -1,6 +1,6 @@
 # Growth of the table, and replay on several cores
 
-Status: current.
+Status: superseded by [replay-pipeline](replay-pipeline.md) for the replay; current for the growth and the overwrite.
 
 **Problem.** Inserts waited for seconds at 21 M and 42 M records, where all sub-tables split within a few million keys. A replay used one thread and a small part of the disk's bandwidth.
 
