@@ -22,8 +22,10 @@ import io.lumen.storage.Admission;
 import io.lumen.storage.NativeRecordBatch;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import org.agrona.BitUtil;
 
 /**
  * Stores coordinators' writes as one home replica. A write that finds the open commit full waits
@@ -39,6 +41,9 @@ public final class ReplicaWriter {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(2);
   private static final int WAITING_OVERHEAD_BYTES = 256;
 
+  /** A larger frame has large values, whose lookup is a small part of their cost. */
+  private static final int MAX_DIRECT_COPY_BYTES = 128 << 10;
+
   private final NodeContext context;
   private final VotingState voting;
   private final EpochFence epochFence;
@@ -49,6 +54,7 @@ public final class ReplicaWriter {
   private final WriteResult[] partResults = new WriteResult[RecordBatch.MAX_RECORDS];
   private final ArrayDeque<WaitingWrite> waitingWrites = new ArrayDeque<>();
   private final GenerationLog generationLog = new GenerationLog();
+  private ByteBuffer directCopy = ByteBuffer.allocateDirect(0);
   private long waitingBytes;
 
   /** The records of the oldest write that have their {@link #results}. */
@@ -81,8 +87,26 @@ public final class ReplicaWriter {
 
   /** Handles the frames for which {@link FrameType#isReplication} is true. */
   public void handleWrite(Call call, Frame frame, Acknowledgements acknowledgements) {
-    call.caller().getAudit().observeWrite(frame, batch.wrapRecords(frame.body()));
+    call.caller().getAudit().observeWrite(frame, wrapRecords(frame));
     applyOrQueue(new Write(call, frame, acknowledgements));
+  }
+
+  /**
+   * Indexes the records of {@code frame} in {@link #batch}. A write that has waited, or that this
+   * node coordinates, is on the heap, and the table's fast path takes only native memory.
+   */
+  private RecordBatch wrapRecords(Frame frame) {
+    ByteBuffer body = frame.body();
+    int byteCount = body.remaining();
+    if (body.isDirect() || byteCount > MAX_DIRECT_COPY_BYTES) {
+      return batch.wrapRecords(body);
+    }
+    if (directCopy.capacity() < byteCount) {
+      directCopy =
+          ByteBuffer.allocateDirect(BitUtil.findNextPositivePowerOfTwo(byteCount))
+              .order(ByteOrder.LITTLE_ENDIAN);
+    }
+    return batch.wrapRecords(directCopy.limit(byteCount).put(0, body, body.position(), byteCount));
   }
 
   /** Returns how many bytes of writes a {@link ParallelReplica} may apply now, at most. */
@@ -121,7 +145,7 @@ public final class ReplicaWriter {
       if (context.scheduler.getNanos() - waitingWrites.element().deadlineNanos() >= 0) {
         rejectWrite(write, Status.OVERLOADED);
       } else {
-        batch.wrapRecords(write.frame().body());
+        wrapRecords(write.frame());
         if (!tryApply(write)) {
           scheduleRetry();
           return;
