@@ -69,6 +69,7 @@ class CutoffCapacityTest {
       if (day >= delayDays) {
         script.time -= delayDays * DAY_SECONDS;
         script.runUntil(() -> !script.getCutoff().isUnclosed());
+        script.cluster.waitUntilStable(); // A node that lacks the new ring answers "closing".
         assertThat(script.getCutoff().failure()).isEmpty();
         assertThat(script.scan("*")).isEqualTo(expectedByDay.get(day - delayDays));
       }
