@@ -2,18 +2,22 @@ package io.lumen.repair;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.quorum.HomeGroup;
+
 /**
  * Postpones repair after a gap in what a node received, until live writes have replaced all but the
- * silent meters' records. Permanent gaps postpone each round by a bounded time.
+ * silent meters' records. If they are too slow for that, it waits only for the end of the gap: a
+ * pull costs what has changed since its watermark, and until this node's pull has ended, those of
+ * its co-replicas scan the same differences. Permanent gaps postpone each round by a bounded time.
  */
 final class GapDelay {
-  /** One reporting period. */
-  private static final long MIN_DELAY_NANOS = SECONDS.toNanos(15);
+  /** A sender that still drops copies reports that again within this time. */
+  private static final long MIN_DELAY_NANOS = 4 * HomeGroup.REPORT_INTERVAL_NANOS;
 
   /** Live writes that take longer than this to replace the stored bytes are not waited for. */
-  private static final long MAX_DELAY_NANOS = 2 * MIN_DELAY_NANOS;
+  private static final long MAX_DELAY_NANOS = SECONDS.toNanos(30);
 
-  private static final long MAX_ROUND_DELAY_NANOS = 4 * MIN_DELAY_NANOS;
+  private static final long MAX_ROUND_DELAY_NANOS = 2 * MAX_DELAY_NANOS;
 
   /** Above 1, because meters report with jitter, and some repeat their readings. */
   private static final double REPLACED_FRACTION = 1.15;

@@ -16,7 +16,7 @@ class GapDelayTest {
 
   /** At 50 bytes per second, the meters report every 20 s; at 10, too rarely to wait for. */
   @ParameterizedTest
-  @CsvSource({"0, 15", "10, 15", "50, 23", "500, 15"})
+  @CsvSource({"0, 2", "10, 2", "50, 23", "500, 3"})
   void oneGapPostponesRepairUntilLiveWritesHaveClosedIt(int liveRate, int expectedSeconds) {
     delay.onGap(nowNanos, liveBytes);
 
