@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * The backend of one RESP or HTTP connection. It logs deletes, resets and listings, and counts
  * other records. Each entry precedes the reply, so it has the principal of its request. It also
  * tells the router which writes are awaited.
+ *
+ * @param waitedNanos the part of the timeout that its writes and reads have spent before admission
  */
-record AuditedBackend(Backend backend, ConnectionAudit audit, SequentialWriteDetector detector)
+record AuditedBackend(
+    Backend backend, ConnectionAudit audit, SequentialWriteDetector detector, long waitedNanos)
     implements Backend {
   private static final String REFUSED = "REFUSED";
 
@@ -49,14 +52,16 @@ record AuditedBackend(Backend backend, ConnectionAudit audit, SequentialWriteDet
       }
     }
     CompletableFuture<Outcome[]> written =
-        detector.startWrite(records.size())
-            ? backend.writeAwaited(records, outcomes)
-            : backend.write(records, outcomes);
+        backend.write(records, outcomes, detector.startWrite(records.size()), waitedNanos);
     return written.whenComplete(
         (_, failure) -> {
           detector.finishWrite();
           tombstones.forEach(it -> logTombstone(it, outcomes, failure));
         });
+  }
+
+  AuditedBackend withWaitedNanos(long nanos) {
+    return nanos == waitedNanos ? this : new AuditedBackend(backend, audit, detector, nanos);
   }
 
   private void logTombstone(Tombstone tombstone, Outcome[] outcomes, @Nullable Throwable failure) {
@@ -71,7 +76,7 @@ record AuditedBackend(Backend backend, ConnectionAudit audit, SequentialWriteDet
   @Override
   public CompletableFuture<ReadResult> readEach(RecordList keys) {
     audit.countReads(keys.size());
-    return backend.readEach(keys);
+    return backend.readEach(keys, waitedNanos);
   }
 
   @Override

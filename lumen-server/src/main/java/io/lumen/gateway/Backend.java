@@ -16,6 +16,7 @@ import io.lumen.protocol.Records;
 import io.lumen.protocol.SilenceFilter;
 import io.lumen.protocol.ValueLimits;
 import io.lumen.protocol.WriterTimes;
+import io.lumen.quorum.RequestMetrics;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Directory;
@@ -37,15 +38,28 @@ public interface Backend {
    */
   CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes);
 
-  /** The same for a write that {@link io.lumen.routing.SequentialWriteDetector} finds awaited. */
-  default CompletableFuture<Outcome[]> writeAwaited(RecordList records, Outcome[] outcomes) {
+  /**
+   * The same, for a write that has already spent {@code waitedNanos} of its timeout.
+   *
+   * @param isAwaited see {@link io.lumen.routing.SequentialWriteDetector}
+   */
+  default CompletableFuture<Outcome[]> write(
+      RecordList records, Outcome[] outcomes, boolean isAwaited, long waitedNanos) {
     return write(records, outcomes);
   }
+
+  /** Counts records in the metrics that were refused before their admission. */
+  default void recordRefusal(boolean isWrite, int recordCount) {}
 
   /** See {@link io.lumen.routing.RecordLifeCycle#checkWritable}. */
   void checkWritable(long generation, long writerTime);
 
   CompletableFuture<ReadResult> readEach(RecordList keys);
+
+  /** The same, for a read that has already spent {@code waitedNanos} of its timeout. */
+  default CompletableFuture<ReadResult> readEach(RecordList keys, long waitedNanos) {
+    return readEach(keys);
+  }
 
   CompletableFuture<ScanPage> scan(long cursor, PartitionRange partitions, int count);
 
@@ -194,18 +208,34 @@ public interface Backend {
 
     @Override
     public CompletableFuture<Outcome[]> write(RecordList records, Outcome[] outcomes) {
-      return routeWrite(records, outcomes, false);
+      return write(records, outcomes, false, 0);
     }
 
     @Override
-    public CompletableFuture<Outcome[]> writeAwaited(RecordList records, Outcome[] outcomes) {
-      return routeWrite(records, outcomes, true);
+    public void recordRefusal(boolean isWrite, int recordCount) {
+      router
+          .getEnvironment()
+          .metrics()
+          .recordEvents(
+              isWrite ? RequestMetrics.Event.OVERLOADED : RequestMetrics.Event.FAILED_READ,
+              recordCount,
+              0);
     }
 
-    private CompletableFuture<Outcome[]> routeWrite(
-        RecordList records, Outcome[] outcomes, boolean isAwaited) {
+    private long computeStartNanos(long waitedNanos) {
+      return router.getEnvironment().scheduler().getNanos() - waitedNanos;
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> readEach(RecordList keys, long waitedNanos) {
+      return router.readEach(keys, computeStartNanos(waitedNanos));
+    }
+
+    @Override
+    public CompletableFuture<Outcome[]> write(
+        RecordList records, Outcome[] outcomes, boolean isAwaited, long waitedNanos) {
       return router
-          .write(records, outcomes, isAwaited)
+          .write(records, outcomes, isAwaited, computeStartNanos(waitedNanos), null)
           .exceptionally(failure -> RecordLifeCycle.refuseWrites(failure, outcomes));
     }
 

@@ -1,6 +1,7 @@
 package io.lumen.gateway;
 
 import io.lumen.audit.ConnectionAudit;
+import io.lumen.client.LumenException;
 import io.lumen.network.ReadSizer;
 import io.lumen.network.Scheduler;
 import io.lumen.routing.SequentialWriteDetector;
@@ -21,10 +22,10 @@ import org.slf4j.LoggerFactory;
  * ports. See journal/decisions/resource-plan.md.
  *
  * <p>A request passes three quotas: for its input, and then for a write's records or a read's
- * result. Where one is exhausted, the request waits and its socket is not read. Only unsent replies
- * and incomplete requests last as long as a client chooses, so a client that stalls either is
- * evicted once others need the memory. A connection is also evicted if the kernel's buffers would
- * exceed the {@link SocketQuota}.
+ * result. Where one is exhausted, the request waits, up to the limit of its {@link AdmissionClock},
+ * and its socket is not read. Only unsent replies and incomplete requests last as long as a client
+ * chooses, so a client that stalls either is evicted once others need the memory. A connection is
+ * also evicted if the kernel's buffers would exceed the {@link SocketQuota}.
  *
  * <p>Not thread-safe: the node's event loop owns it.
  */
@@ -220,6 +221,9 @@ public final class RecordGateway {
     /** For this connection's requests, which it attributes to their principal. */
     public final Backend backend;
 
+    public final AdmissionClock admissionClock;
+
+    private final AuditedBackend auditedBackend;
     private final InputQuota.Share input;
     private final SocketQuota.Share socket;
     private final Channel channel;
@@ -247,9 +251,11 @@ public final class RecordGateway {
 
     private Account(Channel channel, Runnable onResume) {
       this.channel = channel;
-      backend =
+      auditedBackend =
           new AuditedBackend(
-              getBackend(), ConnectionAudit.forChannel(channel), new SequentialWriteDetector());
+              getBackend(), ConnectionAudit.forChannel(channel), new SequentialWriteDetector(), 0);
+      backend = auditedBackend;
+      admissionClock = new AdmissionClock(scheduler, onResume);
       socket = socketQuota.new Share(channel);
       input =
           inputQuota
@@ -257,6 +263,19 @@ public final class RecordGateway {
       writes = writeQuota.new Share(onResume);
       reads = replyQuota.new Share(onResume);
       wholeReads = replyQuota.new Share(onResume);
+    }
+
+    /** Returns {@link #backend} for a request that has waited for {@code waitedNanos}. */
+    public Backend getBackendAfterWait(long waitedNanos) {
+      return auditedBackend.withWaitedNanos(waitedNanos);
+    }
+
+    /** Gives up the wait of an expired request, counts its records, and returns its failure. */
+    public LumenException refuseExpiredRequest(boolean isWrite, int recordCount) {
+      writes.cancelWait();
+      reads.cancelWait();
+      getBackend().recordRefusal(isWrite, recordCount);
+      return AdmissionClock.createRefusal();
     }
 
     /** Returns whether the socket may be read. If not, the connection is resumed when it may. */
@@ -468,6 +487,7 @@ public final class RecordGateway {
         isClosed = true;
         accounts.remove(this);
         socket.release();
+        admissionClock.close();
         input.setHeldBytes(pinnedInputBytes, 0);
         setUnsentBytes(0);
         setUploading(false);

@@ -92,7 +92,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Scheduler scheduler;
   private final BiFunction<HttpRequest, String, Route> routeSelector;
   private final RecordGateway.Account account;
-  private final RequestAdmission admission = new RequestAdmission();
+  private final RequestAdmission admission;
   private final InputQueue input;
   private final RequestDecoder decoder = new RequestDecoder();
   private final Queue<Object> decodedInput = new ArrayDeque<>();
@@ -127,6 +127,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.scheduler = scheduler;
     this.routeSelector = routeSelector;
     account = gateway.openAccount(channel, this::resume);
+    admission = new RequestAdmission(account);
     account.setUploadCanceller(this::cancelUpload);
     input = new InputQueue(account, this::processInput);
     enterState(State.IDLE);
@@ -275,6 +276,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       var format = new ResponseFormat(head);
       exchange = null;
       account.setPinnedInputBytes(bodyCapacity);
+      admission.recordArrival();
       enterState(State.RESPONDING);
       Failures.requireSuccess(
           CompletableFuture.completedFuture(request)

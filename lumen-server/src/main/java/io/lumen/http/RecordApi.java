@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints under {@code /v1/meters}. */
@@ -166,7 +167,7 @@ final class RecordApi {
                 0,
                 value.getSize());
     value.release();
-    return writeAndRelease(request, records, request.account().backend::writeRecord)
+    return writeAndRelease(request, records, it -> request.admission().getBackend().writeRecord(it))
         .thenApply(Response::forResult);
   }
 
@@ -195,7 +196,7 @@ final class RecordApi {
     KeyVersion deletion = parseVersion(request);
     byte[] key = decodeKey(request.path(), "");
     return reserveResult(request, 1, gateway.getBackend().findSetIndex(Partitions.compute(key)))
-        .thenCompose(_ -> request.account().backend.deleteKey(key, deletion))
+        .thenCompose(_ -> request.admission().getBackend().deleteKey(key, deletion))
         .thenApply(Response::forResult);
   }
 
@@ -207,7 +208,7 @@ final class RecordApi {
             "header " + GENERATION_HEADER, getRequiredHeader(request, GENERATION_HEADER, usage));
     byte[] key = decodeKey(request.path(), RESET_SUFFIX);
     return reserveResult(request, 1, gateway.getBackend().findSetIndex(Partitions.compute(key)))
-        .thenCompose(_ -> request.account().backend.resetKey(key, generation))
+        .thenCompose(_ -> request.admission().getBackend().resetKey(key, generation))
         .thenApply(Response::forResult);
   }
 
@@ -219,7 +220,8 @@ final class RecordApi {
             request.account().writes,
             RecordGateway.computeWriteBytes(records.size(), records.getByteCount())
                 + REQUEST_OVERHEAD_BYTES,
-            findSetIndex(records))
+            findSetIndex(records),
+            records.size())
         .thenCompose(_ -> write.apply(records))
         .whenComplete((_, _) -> records.release());
   }
@@ -235,24 +237,25 @@ final class RecordApi {
         throw RecordJson.createElementError("records", index, e);
       }
     }
-    return request.account().backend.write(records, new Outcome[records.size()]);
+    return request.admission().getBackend().write(records, new Outcome[records.size()]);
   }
 
   private CompletableFuture<ReadResult> readRecords(Request request, RecordList keys) {
     long cutoffTime = parseCutoffTime(request);
     RecordGateway.Account account = request.account();
     return cutoffTime < 0
-        ? readLiveRecords(request, keys, account.readLimit.getValueBytes(), account.backend)
+        ? readLiveRecords(
+            request, keys, account.readLimit.getValueBytes(), request.admission()::getBackend)
         : reserveResult(request, keys.size(), findSetIndex(keys))
             .thenCompose(_ -> account.backend.readCutoff(cutoffTime, keys));
   }
 
   /** A truncated result is read again, without a limit and without counting it again. */
   private CompletableFuture<ReadResult> readLiveRecords(
-      Request request, RecordList keys, int valueLimit, Backend backend) {
+      Request request, RecordList keys, int valueLimit, Supplier<Backend> backend) {
     ReadLimit.applyLimit(keys, valueLimit);
     return reserveResult(request, keys.size(), valueLimit, findSetIndex(keys))
-        .thenCompose(_ -> backend.readEach(keys))
+        .thenCompose(_ -> backend.get().readEach(keys))
         .thenCompose(
             read -> {
               if (!request.account().readLimit.recordResult(read.records(), valueLimit)) {
@@ -260,7 +263,7 @@ final class RecordApi {
               }
               read.records().release();
               request.account().reads.shrinkTo(0);
-              return readLiveRecords(request, keys, ReadLimit.NONE, gateway.getBackend());
+              return readLiveRecords(request, keys, ReadLimit.NONE, gateway::getBackend);
             });
   }
 
@@ -283,7 +286,7 @@ final class RecordApi {
   private CompletableFuture<Boolean> reserveResult(
       Request request, int keyCount, int valueLimit, int setIndex) {
     long byteCount = gateway.computeResultBytes(keyCount, valueLimit) / 3 * 4;
-    return request.admission().acquire(request.account().reads, byteCount, setIndex);
+    return request.admission().acquire(request.account().reads, byteCount, setIndex, keyCount);
   }
 
   private CompletableFuture<Response> getBatch(Request request) {

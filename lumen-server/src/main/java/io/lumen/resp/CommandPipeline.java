@@ -82,6 +82,7 @@ final class CommandPipeline {
   private int groupByteCount;
   private int groupReadKeyCount;
   private int groupValueLimit;
+  private long waitedNanos;
 
   /** {@code onProgress} must only schedule a call of {@link #writeReplies}. */
   CommandPipeline(RespService service, RecordGateway.Account account, Runnable onProgress) {
@@ -132,6 +133,11 @@ final class CommandPipeline {
         scratch.sequences.addLong(parser.getSequence());
       }
     }
+  }
+
+  /** Sets for how long the commands that are added next have waited for admission. */
+  void setWaitedNanos(long nanos) {
+    waitedNanos = nanos;
   }
 
   /** Adds a command, or returns false if it has to wait for a reply or for the gateway. */
@@ -270,6 +276,7 @@ final class CommandPipeline {
       openRuns.add(run);
     }
     run.reservedByteCount += requiredBytes;
+    run.waitedNanos = waitedNanos;
     return run;
   }
 
@@ -393,7 +400,7 @@ final class CommandPipeline {
     for (Run run : sealedRuns) {
       boolean isBlocked = run.isWrite && run.readGroup >= firstUnfinishedReadGroup;
       if (run.state == Run.State.WAITING && !isBlocked) {
-        run.start(account.backend, account.readLimit, onProgress);
+        run.start(account.getBackendAfterWait(run.waitedNanos), account.readLimit, onProgress);
       } else if (run.state == Run.State.TRUNCATED && firstUnfinishedReadGroup == group) {
         tryStartWholeRead(run);
       }

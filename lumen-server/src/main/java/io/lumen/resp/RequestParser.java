@@ -125,6 +125,11 @@ final class RequestParser {
     result = Result.REJECTED;
   }
 
+  /** Returns the bytes of the current request that {@link #finishRequest} is going to consume. */
+  int getParsedByteCount() {
+    return parsedByteCount;
+  }
+
   /** Consumes the current request; what is missing of a rejected one is discarded later. */
   void finishRequest(ByteBuffer input) {
     consumeParsedBytes(input);

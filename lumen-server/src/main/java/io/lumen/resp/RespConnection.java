@@ -1,6 +1,7 @@
 package io.lumen.resp;
 
 import io.lumen.client.LumenException;
+import io.lumen.gateway.AdmissionClock;
 import io.lumen.gateway.Failures;
 import io.lumen.gateway.Quota;
 import io.lumen.gateway.RecordGateway;
@@ -58,6 +59,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   private final RecordGateway.Account account;
   private final Channel channel;
   private final InputBuffer input = new InputBuffer();
+  private final ArrivalTimes arrivals = new ArrivalTimes();
   private final ReplyWriter writer;
   private final Session session;
   private final RequestParser parser;
@@ -106,6 +108,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     if (closingError == null) {
       receivedByteCount += received.readableBytes();
       account.recordInput(received.readableBytes());
+      arrivals.recordInput(received.readableBytes(), account.admissionClock.getNanos());
       input.append(received);
     }
     received.release();
@@ -260,6 +263,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
   /** Executes the buffered requests; returns true if they are exhausted, false if one waits. */
   private boolean executeRequests() {
+    account.admissionClock.endWait();
     try {
       return executeRequests(input.getBytes());
     } catch (ProtocolException e) {
@@ -293,9 +297,18 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
           parser.reject("ERR " + e.getMessage());
           continue;
         }
+        if (rejectIfExpired(
+            parser.getArguments().getCount() / parser.getCommand().layout.argumentsPerRecord)) {
+          continue;
+        }
+        pipeline.setWaitedNanos(account.admissionClock.getNanos() - findArrivalNanos());
         if (!pipeline.add(
             parser.getCommand(), parser.getArguments(), parser.getPayloadByteCount())) {
+          account.admissionClock.startWait(findArrivalNanos());
           return false;
+        } else if (!parser.getCommand().isWrite()) {
+          // One socket read can ask for gigabytes, which are a stream that must not expire.
+          arrivals.restartWaits(account.admissionClock.getNanos());
         }
       } else if (pipeline.isEmpty() && executeAlone(result) && closingError == null) {
         cost += SESSION_COMMAND_COST;
@@ -307,6 +320,22 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
     scheduleProcessing();
     return false;
+  }
+
+  /** Returns the time of the admission clock at which the parsed command was complete. */
+  private long findArrivalNanos() {
+    return arrivals.findArrivalNanos(input.getBytes().remaining() - parser.getParsedByteCount());
+  }
+
+  /** Returns whether the parsed command has waited too long for admission, and is now rejected. */
+  private boolean rejectIfExpired(int recordCount) {
+    if (account.admissionClock.getNanos() - findArrivalNanos() < AdmissionClock.MAX_WAIT_NANOS) {
+      return false;
+    }
+    parser.reject(
+        String.valueOf(
+            account.refuseExpiredRequest(parser.getCommand().isWrite(), recordCount).getMessage()));
+    return true;
   }
 
   private boolean isCutoffRead() {
@@ -327,9 +356,15 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         || !parser.isBetweenRequests()
         || !service.scratch.puts.parse(view, maxPutCount, service.gateway.getBackend())
         || !channel.isWritable()
-        || !session.allowsPuts()) {
+        || !session.allowsPuts()
+        || !arrivals.isOnePart(view.remaining())) {
       return 0;
     }
+    long waitedNanos = account.admissionClock.getNanos() - findArrivalNanos();
+    if (waitedNanos >= AdmissionClock.MAX_WAIT_NANOS) {
+      return 0;
+    }
+    pipeline.setWaitedNanos(waitedNanos);
     int count = pipeline.addPuts(service.scratch.puts, view);
     // The commands after a conflict are parsed again, so frequent conflicts shorten the batches.
     maxPutCount =
@@ -372,8 +407,13 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean startQuery(Command command, int keyCount) {
+    if (rejectIfExpired(1)) {
+      scheduleProcessing();
+      return false;
+    }
     queryReservation = service.gateway.computeResultBytes(keyCount);
     if (!account.reads.tryAcquire(queryReservation, Quota.MIXED_SETS)) {
+      account.admissionClock.startWait(findArrivalNanos());
       return false;
     }
     CompletableFuture<Consumer<ReplyWriter>> query;
@@ -391,6 +431,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
       }
       throw e;
     }
+    arrivals.restartWaits(account.admissionClock.getNanos());
     queries.addLast(query);
     queryCommand = command;
     query.whenComplete((reply, failure) -> scheduleProcessing());

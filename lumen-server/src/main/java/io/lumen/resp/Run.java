@@ -46,6 +46,9 @@ final class Run {
   /** What the run holds of the gateway's quota for writes or for reads. */
   long reservedByteCount;
 
+  /** The wait for admission of its last command. */
+  long waitedNanos;
+
   /** A read's {@link ReadLimit}. */
   int valueLimit;
 

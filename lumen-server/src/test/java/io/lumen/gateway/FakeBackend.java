@@ -70,6 +70,8 @@ public final class FakeBackend implements Backend {
   public long readValueByteCount;
 
   public int awaitedRecordCount;
+  public int refusedRecordCount;
+  public long lastWaitedNanos;
 
   /** If set, every request fails with this exception. */
   public @Nullable RuntimeException injectedFailure;
@@ -93,9 +95,22 @@ public final class FakeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Outcome[]> writeAwaited(RecordList records, Outcome[] outcomes) {
-    awaitedRecordCount += records.size();
+  public CompletableFuture<Outcome[]> write(
+      RecordList records, Outcome[] outcomes, boolean isAwaited, long waitedNanos) {
+    awaitedRecordCount += isAwaited ? records.size() : 0;
+    lastWaitedNanos = waitedNanos;
     return write(records, outcomes);
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> readEach(RecordList keys, long waitedNanos) {
+    lastWaitedNanos = waitedNanos;
+    return readEach(keys);
+  }
+
+  @Override
+  public void recordRefusal(boolean isWrite, int recordCount) {
+    refusedRecordCount += recordCount;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.lumen.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.gateway.AdmissionClock;
 import io.lumen.http.HttpFixture.Client;
 import java.util.Collections;
 import java.util.List;
@@ -133,11 +134,11 @@ class HttpConnectionTest {
 
   @Test
   @SuppressWarnings("FutureReturnValueIgnored") // An embedded channel closes at once.
-  void keepsAWaitingRequestBeyondItsTimeoutAndSkipsAnAbandonedOne() {
+  void keepsAWaitingRequestAndSkipsAnAbandonedOne() {
     List<Client> clients = Stream.generate(fixture::connect).limit(3).toList();
     clients.forEach(client -> client.send(LARGE_READ));
 
-    fixture.scheduler.advanceTime(TimeUnit.MINUTES.toNanos(1));
+    fixture.scheduler.advanceTime(AdmissionClock.MAX_WAIT_NANOS - 1);
     clients.get(1).close();
 
     assertThat(fixture.backend.pendingRequests).hasSize(1);

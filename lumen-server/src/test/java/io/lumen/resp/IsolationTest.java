@@ -190,14 +190,10 @@ class IsolationTest {
     assertThat(uploads).allMatch(it -> it.client.isOpen() && it.client.receive().isEmpty());
   }
 
-  /**
-   * An expected failure if the senders' first keys are of another set: if the batch is now read,
-   * require that, and update the known issue.
-   */
   @ParameterizedTest(name = "senderCount={0}, recordCount={1}, firstHalfKey={2}")
-  @CsvSource({"4, 200, stalled, true", "100, 12, stalled, true", "100, 12, other, false"})
-  void requestsForAStalledSetBlockALargeBatch(
-      int senderCount, int recordCount, String firstHalfKey, boolean isRead) {
+  @CsvSource({"4, 200, stalled", "100, 12, stalled", "100, 12, other"})
+  void requestsForAStalledSetBlockNoLargeBatch(
+      int senderCount, int recordCount, String firstHalfKey) {
     List<Upload> uploads =
         Stream.generate(() -> new Upload(firstHalfKey, "stalled", recordCount))
             .limit(senderCount)
@@ -208,10 +204,10 @@ class IsolationTest {
     runUploads(List.of(batch), Integer.MAX_VALUE, 16);
 
     assertThat(batch.client.isOpen()).isTrue();
-    assertThat(batch.isSent()).as("the batch is read").isEqualTo(isRead);
+    assertThat(batch.isSent()).as("the batch is read").isTrue();
   }
 
-  /** The control of the expected failure: the replica set answers after the senders are blocked. */
+  /** The replica set answers after the senders are blocked. */
   @Test
   void requestsForASetThatAnswersBlockNoLargeBatch() {
     List<Upload> uploads = Stream.generate(() -> new Upload("stalled", 12)).limit(100).toList();
