@@ -21,6 +21,8 @@ Three parts differ from the reviewed design:
 | A read that includes the listed version, and a write-back | A plain read. If it finds a lower version, that home's commit stays. | Such a version is not acknowledged, so F3 does not need it yet. A consumer with the read role then writes nothing. Until repair spreads the version, that interval repeats. |
 | All pages of a round use the disks and commits of the first, and restart if one changes | Each page stores its own commits, and neighbours merge by their minimum | Lower commits only cause repeats, so there is no state of a round, and nothing to restart. |
 
+On a slow link, the wait for the last home is longer, and a window sizes the pages; see [that bug](../bugs/feed/mirror-collapses-on-limited-link.md).
+
 With one interval for each range, a consumer that polls without a pause would get every change 1.5 times on average, by calculation: the next round lists from the first page's commit. So a busy feed keeps 8 intervals.
 
 `RECOVERED` names the ranges that have changed since the cursor's epoch, if a recovery has ended since. The ring keeps no more, so that can be more than was recovered.
