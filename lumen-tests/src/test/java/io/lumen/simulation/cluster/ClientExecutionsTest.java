@@ -6,7 +6,6 @@ import io.lumen.client.ChangePage;
 import io.lumen.feed.ChangeFeed;
 import io.lumen.feed.FeedFilter;
 import io.lumen.network.Address;
-import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Records;
@@ -85,8 +84,11 @@ class ClientExecutionsTest {
   void listOfRolledBackRunConfirmsNoChange(int partitionOffset) {
     Gateway client = addConnectedClient();
     SimulatedDisk.Snapshot snapshot = isolateAndTakeSnapshot();
-    // Each refused attempt lengthens the next one's timeout, which must outlast A's restart.
-    List<FrameRule> refusals = Stream.of(a, b, c).map(it -> refuseListings(client, it)).toList();
+    // The listing follows the write on each connection, so it waits for B and C too.
+    List<FrameRule> rules = holdRequests(client, FrameType.REPLICATE, b);
+    holdRequests(client, FrameType.REPLICATE, c);
+    var _ = script.startWrite(client, script.meter);
+    script.runFor(20);
     int partition = script.meter.partition;
     var filter =
         FeedFilter.create(new PartitionRange(partition - partitionOffset, partition), null);
@@ -95,12 +97,7 @@ class ClientExecutionsTest {
             .thenComposeAsync(
                 cursor -> ChangeFeed.readPage(client.router(), cursor, filter, 10),
                 client.thread()::execute);
-    script.runFor(200);
-    refusals.forEach(cluster.getNetwork()::removeRule);
-    List<FrameRule> rules = holdRequests(client, FrameType.REPLICATE, b);
-    holdRequests(client, FrameType.REPLICATE, c);
-    var _ = script.startWrite(client, script.meter);
-    script.runFor(60);
+    script.runFor(40);
     a.powerOff();
     a.getDisk().restore(snapshot);
     cluster.getNetwork().heal();
@@ -188,27 +185,6 @@ class ClientExecutionsTest {
   private SimulatedDisk.Snapshot isolateAndTakeSnapshot() {
     cluster.getNetwork().partition(listAddresses(a), listAddresses(b, c, d));
     return a.getDisk().takeSnapshot();
-  }
-
-  /** Makes the client's listings require an epoch that {@code home} lacks. */
-  private FrameRule refuseListings(Gateway client, SimulatedNode home) {
-    return cluster
-        .getNetwork()
-        .addRule(
-            FrameRule.rewriteFrames(
-                client.getAddress(),
-                home.getAddress(),
-                frame -> frame.type() == FrameType.LIST_CHANGES,
-                frame ->
-                    new Frame(
-                        frame.type(),
-                        frame.status(),
-                        frame.requestId(),
-                        frame.epoch() + 1,
-                        frame.epoch() + 1,
-                        frame.durableCommit(),
-                        frame.allowance(),
-                        frame.body())));
   }
 
   private List<FrameRule> holdRequests(Gateway client, FrameType type, SimulatedNode home) {
