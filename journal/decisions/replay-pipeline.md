@@ -23,6 +23,17 @@ Tables on the heap, format 1 and nodes with one CPU use `SerialLoader`. On one C
 
 Reads are direct, so there is no page cache to be warm. Times run from the start of the process until it listens.
 
+Three alternating runs on a quiet 32-core EPYC VM, whose disk read 2.3 to 4.1 GB/s. The first two rows had `--memory-limit 8030m`, as in the national fleet, and 11.7 GB of segments.
+
+| Meters; value bytes; partitions | CPUs | 4fc44505, s | 8b1ff555, s | Median CPU-seconds |
+|---|---|---|---|---|
+| 25 M; 200; 819 | 4 | 9.6, 8.4, 7.3 | **6.7, 6.3, 5.7** | 26.5 to 18.8 |
+| The same | 8 | 7.9, 7.0, 7.4 | 6.1, 6.0, 5.4 | 35.6 to 20.9 |
+| 25 M; 8; 16,384 | 4 | 6.2, 5.7, 5.9 | 4.2, 4.9, 4.1 | 18.6 to 13.0 |
+| 400,000; 200; 164 | 1 | 2.1, 1.6, 1.7 | 1.6, 1.7, 1.6 | 1.7 to 1.6 |
+
+**What stands in the way.** Reading those segments takes 3 to 5 s, and the start of the JVM 0.4. More CPUs gain little, because one thread checks, hashes and copies every record, at about 110 ns each.
+
 ### Each change
 
 16 M values of 200 bytes in 500 partitions, and 5.8 GB of log, on 4 CPUs of a fully loaded EPYC VM. The same page faults took 0.3 to 12 CPU-seconds there, depending on whether
