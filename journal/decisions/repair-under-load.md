@@ -1,6 +1,6 @@
 # Repair beside a busy event loop
 
-Status: current.
+Status: current, except for the pacing and the threads of [a catch-up](parallel-catch-up.md).
 
 **Problem.** On separate machines, 6d7011b8 had three faults that no run on one machine had shown.
 

@@ -56,7 +56,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatchUp {
   private static final long SKIP_SOURCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Sources are used one after another, so that records cross once, unless one stalls. */
+  /** A small pull is followed by the next source, so that records cross once, unless it stalls. */
   private static final long NEXT_SOURCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** At this {@link Pull#getSlowStepCount}, an unused source replaces the current one. */
