@@ -19,6 +19,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A busy Java client: more threads, or forwarding](decisions/client-threads.md): current
 - [DBSIZE and scans of stock cluster clients](decisions/cluster-client-counts.md): current
 - [The whole cluster's state from any node](decisions/cluster-status.md): current
+- [What a ring change copies in a tie](decisions/conflict-marker-copies.md): current
 - [Reloading credentials](decisions/credentials-reload.md): current
 - [Billing cut-offs](decisions/cutoffs.md): current
 - [The data path: direct and forwarded, paced output, credit](decisions/data-path.md): current
@@ -64,8 +65,10 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Relays for every sender](decisions/relays.md): current
 - [Repair beside a busy event loop](decisions/repair-under-load.md): current
 - [Catch-up, copying and anti-entropy](decisions/repair.md): current
+- [A replay that copies each record once](decisions/replay-pipeline.md): current
 - [The cost of a replica write](decisions/replica-write-cost.md): current
 - [The replication protocol](decisions/replication-protocol.md): current
+- [Only releases from 0.4.0 on run beside this one](decisions/require-level-4.md): current
 - [One resource plan, and one gateway for RESP and HTTP](decisions/resource-plan.md): current
 - [Export and import](decisions/resp-export.md): current
 - [Hot keys in a RESP pipeline](decisions/resp-hot-keys.md): current
@@ -86,6 +89,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The cluster simulator](decisions/simulator.md): current
 - [Requests that failed while a link opened](decisions/simultaneous-connect.md): current
 - [Slot maps for Redis cluster clients](decisions/slot-maps.md): current
+- [Leaving a slow home](decisions/slow-homes.md): current
 - [Finding a node that is neither dead nor busy](decisions/slow-state.md): current
 - [The cold start of many small nodes](decisions/small-nodes-cold-start.md): current
 - [Large requests in the small profile](decisions/small-profile-requests.md): current
@@ -95,7 +99,8 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Scrubbing the log, and late moves](decisions/storage-scrub.md): current
 - [Keys under one hash tag (D5)](decisions/storage-sub-tables.md): current
 - [The record table](decisions/storage-table.md): current
-- [Growth of the table, and replay on several cores](decisions/table-growth-and-replay.md): current
+- [A node refuses to start with a stored seal](decisions/stored-seals.md): current
+- [Growth of the table, and replay on several cores](decisions/table-growth-and-replay.md): superseded by replay-pipeline
 - [The test suite runs in phases, each with its own JVM count](decisions/test-suite-phases.md): current
 - [One, two or four tokens per node](decisions/token-count.md): current
 - [The test of the rolling upgrade](decisions/upgrade-test.md): current
@@ -247,7 +252,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A large Java batch that repeats a key overtook an earlier call](bugs/client/large-batch-overtakes-earlier-call.md): fixed
 - [With a linger of 250 ms, a large read fails on an idle cluster](bugs/client/linger-times-out-large-read.md): fixed
 - [A null argument failed all callers of a client](bugs/client/null-argument-fails-other-calls.md): fixed
-- [`countSilent` and `pollChanges` ignore `withTimeout`](bugs/client/queries-ignore-client-timeout.md): open
+- [`countSilent` and `pollChanges` ignore `withTimeout`](bugs/client/queries-ignore-client-timeout.md): fixed
 - [A write with a read token returned retryable outcomes under load](bugs/client/read-token-times-out-under-load.md): fixed
 - [A split batch could throw "nothing was sent" after parts were saved](bugs/client/refused-part-hides-saved-parts.md): fixed
 - [The silent list omitted two kinds of key](bugs/client/silent-list-omits-keys.md): fixed
@@ -282,6 +287,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A late value could replace the saved one in a cut-off after a crash](bugs/cutoffs/late-value-survived-a-crash.md): fixed
 - [An accepted schedule with a long closing delay failed the next day's cut-off](bugs/cutoffs/long-closing-delay-fails-next-cutoff.md): fixed
 - [A cut-off kept the losing value of a version](bugs/cutoffs/losing-value-entered-the-cutoff.md): fixed
+- [One meter with two values failed a cut-off, or was billed the rejected value](bugs/cutoffs/one-conflict-fails-cutoff.md): fixed
 - [One node that was short of memory failed the daily cut-off](bugs/cutoffs/one-short-home-failed-the-daily-cutoff.md): fixed
 - [An outage across the hour before a daily cut-off failed it](bugs/cutoffs/outage-before-midnight-fails-cutoff.md): fixed
 - [The export of a partial cut-off replaced a complete file](bugs/cutoffs/partial-export-replaces-complete-file.md): fixed
@@ -296,7 +302,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A change of the schedule could lose the day's cut-off](bugs/cutoffs/rescheduling-lost-the-daily-cutoff.md): fixed
 - [A batch of deletes or smaller values failed an open cut-off](bugs/cutoffs/shrinking-writes-failed-a-cutoff.md): fixed
 - [One slow clock let later deletes and resets remove readings from a cut-off](bugs/cutoffs/slow-home-backdates-deletes.md): fixed
-- [On a slow link, a lost disk's replacement never copies the closed cut-offs](bugs/cutoffs/slow-link-blocks-replacement.md): open
+- [On a slow link, a lost disk's replacement never copies the closed cut-offs](bugs/cutoffs/slow-link-blocks-replacement.md): fixed
 - [One slow clock turned a partial failure into the loss of the whole cut-off](bugs/cutoffs/slow-proposer-fails-whole-cutoff.md): fixed
 - [`cutoff schedule` through a reset clock blocked ring changes](bugs/cutoffs/slow-seed-clock-blocks-ring-changes.md): fixed
 - [`cutoff schedule` through a slow clock erased closed cut-offs](bugs/cutoffs/slow-seed-clock-drops-closed-cutoffs.md): fixed
@@ -353,10 +359,10 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/feed
 
 - [A backward clock step makes a stalled mirror's lag negative](bugs/feed/clock-step-hides-mirror-lag.md): open
-- [Concurrent counts of different feeders hang](bugs/feed/concurrent-counts-never-finish.md): open
+- [Concurrent counts of different feeders hang](bugs/feed/concurrent-counts-never-finish.md): fixed
 - [A full second site gets no more overwrites or deletes](bugs/feed/full-target-freezes-mirror.md): open
 - [The feed counted the list of a rolled-back run](bugs/feed/list-of-rolled-back-run.md): fixed
-- [After a short stop, a mirror on a limited link never catches up](bugs/feed/mirror-collapses-on-limited-link.md): open
+- [After a short stop, a mirror on a limited link never catches up](bugs/feed/mirror-collapses-on-limited-link.md): fixed
 - [After a retried write, silent counts varied, and meters returned without a reading](bugs/feed/retried-write-makes-silence-flap.md): fixed
 
 ## bugs/gateways
@@ -402,6 +408,8 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [`STALE_GENERATION` and `SUPERSEDED` reported a version that one home held](bugs/history/outcome-of-one-home.md): fixed
 - [A pipelined read returned a write that was `SUPERSEDED`](bugs/history/pipelined-read-returns-superseded-write.md): fixed
 - [A pipelined read failed after a reset that had succeeded](bugs/history/read-after-superseded-reset-fails.md): fixed
+- [A read returned the losing value of a version](bugs/history/read-returns-losing-value.md): fixed
+- [A timed-out value replaced the `SAVED` one while a holder was `DOWN`](bugs/history/saved-value-replaced-while-home-is-down.md): fixed
 - [A silent listing omitted a key because of a write that was never durable](bugs/history/silent-list-trusts-lost-write.md): fixed
 - [Two values of one version were both `SAVED`](bugs/history/two-values-both-saved.md): fixed
 
@@ -659,14 +667,15 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/routing
 
 - [Five of 2,000 new seeds failed availability or liveness](bugs/routing/five-of-2000-seeds-fail.md): fixed
+- [Fixed timers end before the replies of a long path](bugs/routing/fixed-timers-on-long-paths.md): open
 - [An idle router refused new keys for homes that were no longer full](bugs/routing/idle-router-remembers-full-homes.md): fixed
-- [New TLS clients stay on one slow home, and fail beside two idle ones](bugs/routing/new-tls-clients-stay-on-slow-home.md): open
+- [New TLS clients stay on one slow home, and fail beside two idle ones](bugs/routing/new-tls-clients-stay-on-slow-home.md): fixed
 - [Requests waited for a home that was known to be unresponsive](bugs/routing/requests-wait-for-an-unresponsive-home.md): fixed
 - [A Java scan failed unless the client reached two homes](bugs/routing/scan-needs-links-to-two-homes.md): fixed
 - [The send interval starved one queue of a replica set](bugs/routing/send-interval-starves-a-queue.md): fixed
 - [A sender waited until its deadline for a relay that received nothing](bugs/routing/sender-waits-for-a-half-reachable-relay.md): fixed
-- [On long paths, two nodes close each other's connections for minutes](bugs/routing/simultaneous-connect-livelock.md): open
-- [Senders keep a CPU-bound coordinator or relay, which sets their p99](bugs/routing/slow-node-keeps-coordinating.md): open
+- [On long paths, two nodes close each other's connections for minutes](bugs/routing/simultaneous-connect-livelock.md): fixed
+- [Senders keep a CPU-bound coordinator or relay, which sets their p99](bugs/routing/slow-node-keeps-coordinating.md): fixed
 
 ## bugs/security
 

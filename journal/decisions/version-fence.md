@@ -1,6 +1,6 @@
 # Protocol 4 keeps release 0.2.0 out
 
-Status: extended by [require-level-4](require-level-4.md).
+Status: current, and extended by [require-level-4](require-level-4.md).
 
 ## Problem
 

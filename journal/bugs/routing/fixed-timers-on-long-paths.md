@@ -1,6 +1,6 @@
 # Fixed timers end before the replies of a long path
 
-Status: partly fixed; a command that reads or writes fails at a one-way delay of 450 ms with TLS.
+Status: open for a command that reads or writes at a one-way delay of 450 ms with TLS; the rest is fixed.
 
 **Found by** an independent tester (a model), by reading. The manual allows a one-way delay below 500 ms.
 
