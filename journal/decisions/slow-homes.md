@@ -44,6 +44,25 @@ its own has been four times theirs for two samples. Only then is its interval av
 
 **Cost.** Eight forwarding clients at three times the capacity of three equal nodes get 0.5% less goodput: a mean of 1,524 over 240 seeds, against 1,531 over 160.
 
+## On processes
+
+`small-fleet.py` with shorter phases (8 s of equal nodes after 6, and 15 s with slow ones after 8): 78 TLS nodes and 78,000 writes/s on an idle 32-vCPU EPYC VM, logs in memory.
+Six nodes get half of their usual CPU time. 4fc44505 and 8fe4eced ran alternately, and the first pair had steal time. No request failed after the first 12 s of new nodes.
+
+| Write p99, ms | Equal nodes: before | After | Slow nodes: before | After |
+|---|---|---|---|---|
+| 52 Java clients | 111, 70, 64 | 90, 68, 64 | 328, 216, 168 | **108, 67, 69** |
+| RESP batches | 71, 70, 68 | 74, 71, 70 | 248, 231, 228 | **95, 87, 90** |
+
+RESP stays 20 ms above equal nodes. That was not traced; a slow node still serves its own RESP clients.
+
+## What the fleet's trace shows
+
+On 12 servers with 16 direct clients, one disk that stalled for 8 s left the write p99 at 40 to 60 ms. In the two spikes that were traced, of 0.5 and 2 s, a second home's disk was slow too, so no route had a prompt quorum.
+
+With 1,040 clients on saturated load machines, writes expired without credit beside half-idle servers. By reading, equal senders each get 250 ms of their own rate. A client that waits longer for its CPU therefore cannot send larger batches.
+Counting that wait as `SendWindow` counts a long round trip was not tried.
+
 ## Handshakes
 
 The first version opened all links as soon as the load was reported. With free handshakes that looked perfect. With a charge of 0.7 ms, 200 clients of one busy seed saturated its co-replicas.
@@ -55,3 +74,18 @@ The table has one seed, without the wait of 2 s for a new client. The co-replica
 | The seed has 0.5%: failures | 3,440 | 0 | **0** | 80 | 2,080 |
 
 If the co-replicas have only 5% beside a seed with 0.5%, about 2,000 requests still fail, against 9,800: 200 handshakes take them longer than the timeout.
+
+### Three slow nodes
+
+`many-clients-cpu-bound-nodes` passed twice, with 79,620 and 0 refusals in its first 25 s; 0ec93e67 had 15,510 and 16,780. The runs have two modes: in about a third, most clients open their links after 2 s.
+Printing each reason showed no report of spare CPU among them, but silence for four send intervals, and refusals. The previous client has that mode too.
+
+| Side by side on shared CPUs; failures in the first 8 s | Previous client | This one |
+|---|---|---|
+| Five pairs | 1,180; 3,720; 3,080; 44,018; 0 | 3,120; 13,710; 9,340; 69,820; 1,280 |
+| Five more; this one judged the silence by the interval that all of the node's clients would get | 6,120; 240; 1,040; 12,140; 6,530 | 360; 320; 1,400; 56,060; 4,680 |
+
+So a small loss is not ruled out, although the simulator shows none in 12 pairs. The second row's change had no clear gain, and was dropped.
+
+**A co-replica's report can be old:** up to 5 s in such a storm. If it precedes the storm, all three nodes claim to be the busiest. Ignoring reports older than 1 or 2 s gained nothing in three pairs on processes.
+It failed 80 to 200 requests in `clientsLeaveASlowHomeIfHandshakesAreFree`, whose node is too slow to read any. The heartbeats would carry the load past that queue; that was not built.

@@ -11,4 +11,4 @@ The simulator showed a second cause. When the first home became unresponsive, th
 **Fix.** A reply [says whether the co-replicas have spare CPU](../../decisions/slow-homes.md), and the clients then connect to them. That needs feature level 5. The refresh that finds the first home unavailable also opens the other links.
 A hedge no longer cancels a standing queue's urgent request for links.
 
-**Test.** `DeferredLinksTest`, which charges the nodes for handshakes. Its two cases had 1,970 and 4,550 failures without the fix. The tester's script then had no error.
+**Test.** `DeferredLinksTest`, with and without a charge for handshakes. With it, 1,970 and 4,550 requests failed without the fix. Another case has three slow homes, whose clients must keep one link. The tester's script then had no error.

@@ -66,6 +66,7 @@ public final class SimulatedCluster {
   private int minSplitRecordCount = CatchUp.MIN_SPLIT_RECORD_COUNT;
   private int addressCount;
   private int inboundHandshakeCount;
+  private boolean rotatesSeeds;
   private int minDeferralClientCount = RouterConfig.DEFAULT.minDeferralClientCount();
 
   /** Starts {@code nodeCount} nodes, initializes their ring, and returns once all vote. */
@@ -182,6 +183,11 @@ public final class SimulatedCluster {
     minDeferralClientCount = clientCount;
   }
 
+  /** Spreads the clients that start later over the seeds, as a Java client's random order does. */
+  public void enableSeedRotation() {
+    rotatesSeeds = true;
+  }
+
   /** Makes every node report this many handshakes in progress. Simulated ones take no time. */
   public void setInboundHandshakeCount(int handshakeCount) {
     inboundHandshakeCount = handshakeCount;
@@ -195,9 +201,11 @@ public final class SimulatedCluster {
     SimulatedProcess process = network.startProcess(createAddress("client-" + clients.size()));
     SimulatedThread thread = process.createThread("event-loop");
     SimulatedEndpoint endpoint = process.createEndpoint(thread);
+    List<Address> seeds = new ArrayList<>(getSeeds());
+    Collections.rotate(seeds, rotatesSeeds ? clients.size() : 0);
     var directory =
         new RemoteDirectory(
-            thread, endpoint, simulation.createRandom(), getSeeds(), config.timeoutNanos());
+            thread, endpoint, simulation.createRandom(), seeds, config.timeoutNanos());
     var router =
         Router.forClient(
             thread,

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.simulation.cluster.ClusterSettings;
 import io.lumen.simulation.cluster.Gateway;
 import io.lumen.simulation.cluster.SimulatedCluster;
+import io.lumen.simulation.cluster.SimulatedNode;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,5 +31,23 @@ class SlowCoordinatorTest {
     scenario.drainStreams();
 
     assertThat(stream.getStatistics(0, END_SECOND).getFailureCount()).isZero();
+  }
+
+  /** One node gets half of the CPU time that it has used. */
+  @Test
+  void forwardingClientsLeaveACpuBoundCoordinator() {
+    var scenario = new LoadScenario(1, 9, 10);
+    List<Gateway> clients =
+        Stream.generate(scenario.getCluster()::addForwardingClient).limit(18).toList();
+    LoadStream stream = scenario.addStream("Writers", clients, new LoadKeys(50_000, _ -> true));
+    SimulatedNode node = scenario.getNodes().getFirst();
+    node.setCpuShare(1);
+    stream.setWriteRate(3_000);
+    scenario.runUntilSecond(3);
+    node.setCpuShare(node.getGateway().thread().getBusyNanos() / 3e9 / 2);
+    scenario.runUntilSecond(15);
+    scenario.drainStreams();
+
+    assertThat(stream.getStatistics(8, 15).getWriteLatencyMillis(99)).isLessThanOrEqualTo(100);
   }
 }
