@@ -92,8 +92,8 @@ public final class ReplicaWriter {
   }
 
   /**
-   * Indexes the records of {@code frame} in {@link #batch}. A write that has waited, or that this
-   * node coordinates, is on the heap, and the table's fast path takes only native memory.
+   * Indexes the records of {@code frame} in {@link #batch}. A write that has waited is on the heap,
+   * and the table's fast path takes only native memory.
    */
   private RecordBatch wrapRecords(Frame frame) {
     ByteBuffer body = frame.body();
