@@ -49,6 +49,7 @@ final class KeyChecker {
   }
 
   private final List<Operation> operations;
+  private final boolean hasExistingData;
   private final Reporter reporter;
   private final SentVersions sentVersions;
   private final RunningMaximum acknowledged = new RunningMaximum();
@@ -63,6 +64,7 @@ final class KeyChecker {
   KeyChecker(List<Operation> operations, boolean hasExistingData, Reporter reporter) {
     this.operations =
         operations.stream().sorted(Comparator.comparingLong(Operation::endNanos)).toList();
+    this.hasExistingData = hasExistingData;
     this.reporter = reporter;
     sentVersions = new SentVersions(operations, hasExistingData);
   }
@@ -72,6 +74,9 @@ final class KeyChecker {
     operations.stream()
         .filter(it -> it.kind() == Kind.READ && it.isDecided() && it.version().hasReading())
         .forEach(this::checkSavedValue);
+    operations.stream()
+        .filter(it -> it.kind() == Kind.READ && it.outcome() == Outcome.CONFLICT)
+        .forEach(this::checkConflictingRead);
     checkReplicas(operations.stream().filter(each -> each.kind() == Kind.INSPECT).toList());
   }
 
@@ -119,6 +124,16 @@ final class KeyChecker {
         reporter.report(Rule.OUTCOME, mutation, "another value of this version is SAVED");
       }
       savedWritesByVersion.put(mutation.version(), mutation);
+    }
+  }
+
+  private void checkConflictingRead(Operation read) {
+    if (!hasExistingData
+        && operations.stream()
+            .filter(it -> it.kind() == Kind.WRITE && !it.outcome().isRefusal())
+            .filter(it -> it.startNanos() <= read.endNanos())
+            .noneMatch(this::hasOtherValue)) {
+      reporter.report(Rule.OUTCOME, read, "no version was sent with two values");
     }
   }
 

@@ -55,6 +55,7 @@ class HistoryCheckerTest {
           saved value is replaced    | OUTCOME | 0 1 write 1 a TIMEOUT; 2 3 write 1 b SAVED; 4 5 read 1 a OK
           losing value is read       | OUTCOME | 0 1 write 1 a TIMEOUT; 2 3 read 1 a OK; 4 5 write 1 b SAVED
           read of two values fails   |         | 0 1 write 1 a TIMEOUT; 2 3 write 1 b SAVED; 4 5 read -1 0 CONFLICT; 6 7 read 1 b OK
+          read of one value fails    | OUTCOME | 0 1 write 1 a TIMEOUT; 2 3 write 2 b SAVED; 4 5 read -1 0 CONFLICT
           saved value is overtaken   |         | 0 4 write 1 a SAVED; 1 3 write 1 b SAVED; 4 5 write 2 a SAVED
           higher write is later      | OUTCOME | 0 4 write 1 a SAVED; 1 3 write 1 b SAVED; 5 6 write 2 a SAVED
           superseded write is read   | OUTCOME | 0 1 write 2 b TIMEOUT; 2 3 write 1 a SUPERSEDED; 4 5 read 1 a OK

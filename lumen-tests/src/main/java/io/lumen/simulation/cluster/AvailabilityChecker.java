@@ -31,8 +31,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * were healthy from {@link #RECOVERY_NANOS} before the request until its answer, and its replica
  * set did not change. For a write, a home counts only if it has room, or if the record does not
  * grow. If a client reaches no node that it knows, a home counts only if it already was one when
- * the client last did. A read that meets two values of the highest version needs the third home
- * unless that is DOWN, and so does a write in a joint epoch, which such a read may decide.
+ * the client last did. A read that meets two values of the highest version is CONFLICT without the
+ * third home, or beside a marker. In a joint epoch, any request for such a key needs that home.
  */
 public final class AvailabilityChecker implements NodeListener {
   /** How long a fault may still fail new requests after it has ended. */
@@ -163,10 +163,7 @@ public final class AvailabilityChecker implements NodeListener {
     }
 
     void checkFailure(int index, Outcome outcome) {
-      // CheckedRequests checks the cause of a CONFLICT, and ReplicaChecker that it ends.
-      if (outcome == Outcome.CONFLICT
-          || !isStarted
-          || !health.isHealthySince(gateway, sinceNanos)) {
+      if (!isStarted || !health.isHealthySince(gateway, sinceNanos)) {
         return;
       }
       if (!isAnswered) {
@@ -188,11 +185,13 @@ public final class AvailabilityChecker implements NodeListener {
           homeMask |= 1 << homeIndex;
         }
       }
-      boolean needsThirdHome =
-          set.isMoving()
-              && (ReplicaSet.OLD_HOME_MASK & ~homeMask) != 0
-              && hasTwoValues(quorum, index);
-      if (set.isQuorum(homeMask) && !needsThirdHome) {
+      boolean lacksOldHome = (ReplicaSet.OLD_HOME_MASK & ~homeMask) != 0;
+      // CheckedRequests checks that the key of a CONFLICT has two values.
+      boolean isTieAllowed =
+          outcome == Outcome.CONFLICT
+              ? lacksOldHome || mayHaveMarker(index)
+              : lacksOldHome && set.isMoving() && hasTwoValues(quorum, index);
+      if (set.isQuorum(homeMask) && !isTieAllowed) {
         Invariant.AVAILABILITY.check(
             false,
             "the %s of %s@%d through %s at %.6f is %s at %.6f, although %s could serve it",
@@ -205,6 +204,17 @@ public final class AvailabilityChecker implements NodeListener {
             cluster.getSimulation().getNanos() / 1e9,
             quorum);
       }
+    }
+
+    /** Only a ring change of its partition stores a marker for a version with two values. */
+    private boolean mayHaveMarker(int index) {
+      Meter meter = cluster.getMeters().find(records.getKey(index));
+      return meter == null
+          || meter.versions.stream()
+              .filter(it -> it.mayExist() && meter.hasSeveralValues(it.keyVersion))
+              .map(it -> cluster.getSavedValues().getFirstWrite(it).ring().getEpoch())
+              .flatMap(epoch -> cluster.getRings().getRingsFrom(epoch).stream())
+              .anyMatch(ring -> ring.getReplicaSet(meter.partition).isMoving());
     }
 
     /** Returns whether two of the homes hold the key's highest version with different values. */
