@@ -192,7 +192,7 @@ class GossipTest {
       byte[] bytes = new byte[random.nextInt(1, 2_000)];
       random.nextBytes(bytes);
       // The header of protocol 1 or 4, so that decoding gets further.
-      byte[] header = index % 2 == 0 ? new byte[] {1} : new byte[] {4, 3,  'L', 'M'};
+      byte[] header = index % 2 == 0 ? new byte[] {1} : new byte[] {4, 3, 'L', 'M'};
       System.arraycopy(header, 0, bytes, 0, Math.min(header.length, bytes.length));
       membership.onDatagram(new Address("10.9.9.9", 1), ByteBuffer.wrap(bytes));
     }
