@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * whole import can be interrupted and repeated. A failed method throws {@link BackupException}.
  */
 public final class Importer {
-  private final ImportTarget target;
   private final ReadingParser parser;
   private final Duration retryTimeout;
   private final ImportSummary summary = new ImportSummary();
@@ -62,7 +61,6 @@ public final class Importer {
 
   Importer(
       ImportTarget target, ReadingParser parser, boolean trustsGenerations, Duration retryTimeout) {
-    this.target = target;
     this.parser = parser;
     this.retryTimeout = retryTimeout;
     merger = new RowMerger(target, trustsGenerations, summary);

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a home may have applied the earlier attempt, so every failure is TIMEOUT.
  */
 final class UndecidedRecords implements Request.Resolver {
-  private final RouterEnvironment environment;
   private final Scheduler scheduler;
   private final PlainOperations operations;
   private final Dispatcher dispatcher;
@@ -34,7 +33,6 @@ final class UndecidedRecords implements Request.Resolver {
       PlainOperations operations,
       Dispatcher dispatcher,
       Request.Write request) {
-    this.environment = environment;
     this.operations = operations;
     this.dispatcher = dispatcher;
     this.request = request;

@@ -98,9 +98,7 @@ public final class NetworkCheck {
     Set<Long> targets = selectTargets();
     paths.keySet().retainAll(targets);
     for (long diskId : targets) {
-      paths
-          .computeIfAbsent(diskId, _ -> new PeerPath(diskId, membership, links))
-          .startRound(context.scheduler::getNanos);
+      paths.computeIfAbsent(diskId, _ -> new PeerPath(diskId, membership, links)).startRound();
     }
   }
 

@@ -12,7 +12,6 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Status;
 import java.nio.ByteBuffer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,21 +62,16 @@ final class PeerPath {
     connectionNumberBeforeFailure = links.getLink(diskId).getConnectionNumber();
   }
 
-  void startRound(LongSupplier nanosSupplier) {
+  void startRound() {
     wasAnswered = false;
     isProbeOverdue = isProbing;
     if (!isProbing && links.checkReachable(diskId)) {
       isProbing = true;
-      long startNanos = nanosSupplier.getAsLong();
-      links.call(
-          diskId,
-          FrameType.CHECK_PATH,
-          PADDING.duplicate(),
-          (link, reply) -> onReply(link, reply, nanosSupplier.getAsLong() - startNanos));
+      links.call(diskId, FrameType.CHECK_PATH, PADDING.duplicate(), (_, reply) -> onReply(reply));
     }
   }
 
-  private void onReply(Link link, @Nullable Frame reply, long roundTripNanos) {
+  private void onReply(@Nullable Frame reply) {
     isProbing = false;
     if (reply != null && reply.status() == Status.OK) {
       previousDeliveredDatagramCount = deliveredDatagramCount;

@@ -33,7 +33,6 @@ public final class ParallelReplica implements ParallelStage {
     void complete(Call call, Acknowledgements acknowledgements);
   }
 
-  private final NodeContext context;
   private final EpochFence epochFence;
   private final ReplicaWriter writer;
   private final ReplicaReader reader;
@@ -42,7 +41,6 @@ public final class ParallelReplica implements ParallelStage {
 
   public ParallelReplica(
       NodeContext context, EpochFence epochFence, ReplicaWriter writer, ReplicaReader reader) {
-    this.context = context;
     this.epochFence = epochFence;
     this.writer = writer;
     this.reader = reader;

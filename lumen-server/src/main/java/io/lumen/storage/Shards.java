@@ -15,6 +15,6 @@ final class Shards {
   /** Numbers the partitions of each shard from 0. {@code shardCount} is a power of two. */
   static int getIndexInShard(int partition, int shardCount) {
     int runIndex = partition >>> (PARTITION_RUN_BITS + Integer.numberOfTrailingZeros(shardCount));
-    return runIndex << PARTITION_RUN_BITS | partition & ((1 << PARTITION_RUN_BITS) - 1);
+    return (runIndex << PARTITION_RUN_BITS) | (partition & ((1 << PARTITION_RUN_BITS) - 1));
   }
 }

@@ -37,6 +37,7 @@ class SlowLinkCatchUpTest extends RawRecordFixture {
     receiver.start();
 
     assertWithinSeconds(600, receiver::isVoting);
-    assertThat(receiver.getContext().store.getRecordCount()).isEqualTo(batchCount * BATCH_SIZE);
+    assertThat(receiver.getContext().store.getRecordCount())
+        .isEqualTo((long) batchCount * BATCH_SIZE);
   }
 }
