@@ -87,5 +87,8 @@ Printing each reason showed no report of spare CPU among them, but silence for f
 
 So a small loss is not ruled out, although the simulator shows none in 12 pairs. The second row's change had no clear gain, and was dropped.
 
+**A later build is worse,** with 172,000 and 217,000 failures in the first 25 s, although the script passes. The previous routing classes failed as often on it: 47,286 against 51,649 in 7 s, in one pair.
+Both had about 350 connections after 2 s, instead of 210, and no rule of this entry opens a link so early. The suspect is `admitsFurtherLinks`: clients that share threads may connect so gradually that a node sees no backlog. That was not traced.
+
 **A co-replica's report can be old:** up to 5 s in such a storm. If it precedes the storm, all three nodes claim to be the busiest. Ignoring reports older than 1 or 2 s gained nothing in three pairs on processes.
 It failed 80 to 200 requests in `clientsLeaveASlowHomeIfHandshakesAreFree`, whose node is too slow to read any. The heartbeats would carry the load past that queue; that was not built.

@@ -9,4 +9,4 @@ Status: fixed.
 **Fix.** [Each home has a lateness](../../decisions/slow-homes.md), which `RoutePolicy` compares. A batch waits only for the interval of the home that it will go to.
 
 **Test.** `SlowNodeLatencyTest`: direct and forwarding clients, gateways and relays, beside half of the CPU time and beside steal time. Its six cases fail without the fix, with 6 to 75 times the p99 of equal nodes. `SlowCoordinatorTest` has the first reproduction.
-`small-fleet` passed in three of three runs. The script with 45 nodes needs more idle CPUs than were free, and exited with 2.
+`small-fleet` passed in three of three runs. The script with 45 nodes passed on 6 shared CPUs, with 250 ms against 166; an earlier run found them too busy.
