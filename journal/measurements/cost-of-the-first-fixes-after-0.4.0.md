@@ -4,16 +4,25 @@ Status: current.
 
 ## The standard run
 
-    with_ram_disk measure_one_machine --lumen BUILD/bin/lumen standard:1000000:--warmup=45:--duration=30
+    with_ram_disk measure_one_machine --lumen BUILD/bin/lumen standard:1000000
 
-Three nodes, 1 M writes/s in batches of 256, rotating pauses, logs in memory, on a 32-vCPU EPYC VM, alternating. It is shorter than the standard run, so it precedes the repair that pauses no longer cancel.
+Three TLS nodes, 1 M writes/s in batches of 256, rotating pauses, logs in memory, 60 s after 120 s, alternating on an idle 32-vCPU EPYC VM. Steal was under 0.2 s in each run, and no request failed.
 
-| Build | Thousands of writes per server CPU-second | Paused node's write p99, ms | Commit, ms | Seconds that the VM waited for its host |
+| Build | Thousands of writes per server CPU-second | Write p50; p99, ms | Paused node's write p99, ms | Commit, ms |
 |---|---|---|---|---|
-| 4fc44505 | timed out; 472; 648 | 21; 17 | 2.1; 1.2 | 76; 56; 16 |
-| 86cc4720 | 488; 465; 516 | 20; 23; 31 | 1.7; 1.7; 1.4 | 91; 65; 10 |
+| 4fc44505 | 605, 595, 584 | 8.6, 8.6, 8.8; 15.6, 15.8, 16.1 | 16.3, 16.3, 17.3 | 1.24, 1.36, 1.31 |
+| 0ec93e67 | 578, 599, 559 | 8.8, 8.6, 8.9; 15.7, 15.5, 15.9 | 16.4, 16.4, 16.6 | 1.21, 1.33, 1.37 |
 
-**This decides nothing.** The host was contended, the old build's two runs differ by 37%, and the new build's last had 9.7 s of steal. The new median is 13% lower, and within the old range. Repeat it at full length, and also with a daily schedule, whose write hook now runs all day.
+**The median fell by 2.8%**, and the pairs by 4.4, −0.6 and 4.4%. The ranges overlap. It was not bisected. The probable cause is the [repair that pauses no longer cancel](../bugs/replication/repair-starves-under-short-pauses.md):
+repair took 7% of the nodes in a profile of this load with 8-byte values.
+
+An earlier, shorter attempt on a contended host decided nothing: 472 and 648 against 488, 465 and 516, and its first run timed out. That run was the first to touch the new VM's memory.
+This time 100 GiB of tmpfs were filled and freed beforehand, and every run took 202 s. That fits the cause, but does not prove it.
+
+## A daily cut-off schedule
+
+415,000 writes/s to 2 M meters, with the nodes and the client on 4 CPUs of a busy VM, before the cut-off's time. 0ec93e67 made 348, 378 and 373 thousand writes per CPU-second without a schedule, and 349, 335 and 396 with one, which resolves nothing.
+In one profile, the write hook and the other code of cut-offs took **1.4% of the event loop**.
 
 ## Goodput of two slow homes, in the simulator
 
