@@ -30,3 +30,22 @@ would need fewer links, but would split every call and not help a cluster with o
 An `OutOfMemoryError` in a flush had left two flags set, and every later call hung. Resetting them in `finally` blocks
 would have fixed that instance, but a half-appended frame or a half-started attempt remains possible. So a worker stops at
 its first exception, its calls end as `TIMEOUT`, and the next call starts a new one with the last known ring.
+
+## Many clients in one JVM
+
+With a thread for each client, [the JIT compiler starved](../bugs/overload/new-clients-collapse.md#shared-threads). A JVM now has at most one I/O thread for each processor, or four, and further workers share them.
+65 new clients on 3 CPUs of a busy machine, at 50,000 writes/s; one run each, in two sittings:
+
+| Option | Write p99, ms | C2, cores in seconds 2 to 8 |
+|---|---|---|
+| A thread for each | 754; 1,065; 885 | 0.05 |
+| **3 shared threads** | 401; 1,032 | 0.9 |
+| 8 shared threads | 1,393 | 0.2 |
+| A thread for each, and `-Xbatch` | 14,025 | 0.8 |
+| A thread for each, without the AOT cache's profiles | 1,081 | 0.04 |
+| A thread for each, and only C1 | 239 | |
+
+Only C1 starts best, but a library cannot choose its JVM's options. With shared threads, the first sitting's p99 was 23 ms from second 8, against 36 to 180.
+
+**Cost.** A callback that blocks, which the manual forbids, can now delay another client. An uncaught exception on a thread fails all its workers, because any may have caused it.
+A client adds a worker only if its own part of the thread is over 85%, or each client of a saturated JVM would multiply its connections.

@@ -116,3 +116,18 @@ With the AOT cache, all voted after 66 s instead of 99 s, but two runs had at le
 101 MiB. So small nodes still do without it. The errors of the last run were refusals after 2.5 s: the first slow replies raise the
 mean latency, and so the margin that a write must have left. A smaller margin would turn refusals into timeouts under real
 overload, and was not tried.
+
+## The gateways, and the end of the warm-up
+
+The warm-up now [covers RESP and HTTP, and ends when the compilers are idle](../bugs/overload/resp-cold-start-fails-requests.md).
+
+**The goal of 250 ms for new clients on new nodes is missed.** 78 TLS nodes with only C1 and `bench --clients 52 --write-rate 78000 --duration 15` shared an idle 32-core EPYC VM, alternately. Only the first old run had an error, one.
+
+| Write p99 of the run, ms | 4fc44505 | 90412379 |
+|---|---|---|
+| New nodes with `--warm-up 0` | 2,818; 2,228; 2,392 | **2,966; 2,654; 2,916** |
+| New nodes with the default warm-up | Not run | 1,081; 1,147 |
+| New clients on used nodes, for 6 s | 1,696; 1,114; 1,352 | 1,352; 1,360; 1,466 |
+
+Without a warm-up the new build is slower, for an untraced cause; its 52 clients have 32 threads, and so less weight among the nodes' threads. The first 3 s have 96 CPU-seconds. With `--warm-up 0`, the nodes take 35 to 37 in their event loops, 32 in C1 and 6 in handshakes, and the clients' JVM 26.
+With warm nodes, that JVM takes 40, of which 14 are its compilers, and the machine is still saturated. So what stands in the way is the cold JVM of the clients: JDK 25 caches no compiled code.

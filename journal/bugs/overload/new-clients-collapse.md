@@ -42,3 +42,20 @@ The fleet's run with 1,000 clients was not repeated.
 
 **Tests.** `ReloadingSupplierTest.stalledReadDoesNotBlockAnotherThread`, `ClientConnectTest.idleClientRunsFewTasks` and
 `RelayTest.clientPostponesItsSpareLinksAfterSlowHandshakes`. `races/new-clients-collapse` and `OpenOverloadBugsTest.coldClientsFailRequests` are expected to fail.
+
+## Shared threads
+
+On real machines, 65 clients in each JVM of 4 cores failed 1.0 M requests, 94% of them unsent. Two causes were in the client:
+
+- **Another lock convoy.** A flight recording of one JVM had 3,750 waits for `BufferPool`'s monitor, of 270 ms each. A thread that finds the lock held now bypasses the pool. By itself, that gained nothing measurable on one machine.
+- **The compilers starved.** Among 130 runnable threads, C1 and C2 each got 2% of 3 CPUs, and 29% of the I/O threads' samples in 25 s were in the interpreter. The clients now [share threads](../../decisions/client-threads.md#many-clients-in-one-jvm).
+
+`bench --clients 65 --meters 2000000 --write-rate 104000 --duration 15` on 4 CPUs, with 12 new TLS nodes on 16 others and the logs in memory, alternately. The new build has other changes too, such as the longer warm-up.
+
+| | 4fc44505 | 90412379 |
+|---|---|---|
+| Errors | 56; 0; 731 | 0; 0; 0 |
+| Write p99, ms | 3,834; 2,736; 3,899 | 2,490; 1,999; 2,089 |
+| Write p50, ms | 155; 55; 147 | 206; 166; 131 |
+
+So that JVM is still saturated for its first seconds. The 700 clients were not run again. `BufferPoolTest.threadDoesNotWaitForAPreemptedLockHolder` and `SharedThreadsTest` fail without the fixes.
