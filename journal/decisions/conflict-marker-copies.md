@@ -4,7 +4,9 @@ Status: current.
 
 **Problem.** Two old homes hold different values of one version, and the third does not answer. A new home that takes either value completes a majority for it, and [may so replace the saved one](../bugs/history/saved-value-replaced-while-home-is-down.md).
 
-**Rule.** The only new home takes the value of the home that it replaces, so the set holds what it held before. Otherwise it waits for the third vote, and stores a conflict marker once that home is `DOWN`, lost, evicted, or `SLOW` and being removed.
+**Rule.** The only new home takes the value of the home that it replaces, so the set holds what it held before. Otherwise it waits for the third vote, and stores a conflict marker once that home is lost, evicted, or `DOWN` or `SLOW` and being removed.
+
+`DOWN` alone sufficed at first. An independent tester (a model) then joined nodes in two racks while the third home was stopped: both new homes stored markers, and 35 of 120 keys stayed unreadable after it had returned. Such a join now waits, and is aborted if it stalls (`joinsInTwoRacksWaitForAThirdHomeThatIsDown`).
 
 `JointConflictModel` explores any number of ring changes that replace one or two homes, with the production `selectAction`.
 

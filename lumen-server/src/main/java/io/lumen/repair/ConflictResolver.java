@@ -1,6 +1,7 @@
 package io.lumen.repair;
 
 import io.lumen.client.RecordList;
+import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.network.Link;
@@ -149,15 +150,21 @@ final class ConflictResolver implements ReadRound.RecordListener {
         .orElseThrow();
   }
 
-  /** A removal must end although the leaving home answers nothing but heartbeats. */
+  /**
+   * Returns whether the home's disk is gone or given up. One that is only DOWN may return, and two
+   * markers would then hide its value. A removal must end although the home sends only heartbeats.
+   */
   private boolean isAbsent(Member home) {
-    NodeInfo node = context.directory.getView().find(home.diskId());
+    MembershipView view = context.directory.getView();
+    NodeInfo node = view.find(home.diskId());
+    boolean isDown = context.directory.isDown(home.diskId());
     return switch (home.transition()) {
       case LOST, EVICTING, REPLACED -> true;
-      case REMOVING ->
-          context.directory.isDown(home.diskId())
-              || (node != null && node.state() == NodeState.SLOW);
-      default -> context.directory.isDown(home.diskId());
+      case REMOVING -> isDown || (node != null && node.state() == NodeState.SLOW);
+      default ->
+          isDown
+              && view.getNodes().stream()
+                  .anyMatch(it -> it.name().equals(home.name()) && it.state() != NodeState.DOWN);
     };
   }
 

@@ -285,10 +285,14 @@ final class CutoffChecker implements NodeListener {
   private boolean mayKeepLosingValue(long time, Version saved, CutoffValues.Homes homes) {
     SavedValueChecker.FirstWrite first = cluster.getSavedValues().getFirstWrite(saved);
     List<Long> diskIds = findHomeDiskIds(first.ring().getEpoch(), saved.meter.partition);
-    if (hasRecoveredSince(first.ring().getEpoch())) {
+    if (cluster.getSavedValues().mayBeReplaced(saved)) {
       return true;
     } else if (toSentValue(saved).maxTime() <= time) {
       return false;
+    } else if (homes.holderDiskIds.size() >= ReplicaSet.QUORUM_SIZE
+        && homes.wasLate
+        && saved.meter.hasHigherConflict(saved.keyVersion)) {
+      return true; // That conflict may have replaced the rejections in the conflict spaces.
     } else if (homes.rejectingDiskIds.isEmpty()) {
       return saved.meter.getLastVersion().isAbove(saved.keyVersion);
     }

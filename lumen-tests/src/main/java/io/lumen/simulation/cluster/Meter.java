@@ -107,6 +107,11 @@ public final class Meter {
     return createVersion(lastSequence + 1, valueLength);
   }
 
+  boolean hasHigherConflict(KeyVersion keyVersion) {
+    return versions.stream()
+        .anyMatch(it -> it.keyVersion.isAbove(keyVersion) && hasSeveralValues(it.keyVersion));
+  }
+
   private Version getMarker(KeyVersion keyVersion) {
     Version marker =
         conflictMarkers.computeIfAbsent(

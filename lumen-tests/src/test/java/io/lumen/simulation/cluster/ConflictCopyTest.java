@@ -112,6 +112,24 @@ class ConflictCopyTest extends RecoveryFixture {
     assertHomesHold(saved);
   }
 
+  @Test
+  void joinsInTwoRacksWaitForAThirdHomeThatIsDown() {
+    startCluster(3);
+    List<FrameRule> rules = storeConflict();
+    getNode(0).kill();
+    runForSeconds(15);
+
+    List.of(1, 1, 2, 2).forEach(index -> cluster.addNode(getNode(index).getRack()).start());
+    waitUntilJoint();
+    runForSeconds(20);
+    getNode(0).start();
+    new FrameHolds(cluster).release(rules);
+    cluster.waitUntilStable();
+    runForSeconds(300);
+
+    assertHomesHold(saved);
+  }
+
   /** Rack 0 has most of the members, so that its loss needs a recovery. */
   @Test
   void recoveryThatLosesOneHomeSelectsNoValue() {

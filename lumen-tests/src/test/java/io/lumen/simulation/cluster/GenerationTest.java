@@ -196,15 +196,16 @@ class GenerationTest extends RawRecordFixture {
     assertThat(writeReading(0, 2)).isEqualTo(STALE_GENERATION);
   }
 
-  /** The third home is down, and the first one stands for a sealed home of release 0.4.0. */
+  /** The third home is down, and each other one stands for a sealed home of release 0.4.0. */
   @ParameterizedTest
-  @ValueSource(strings = {"direct", "node"})
+  @ValueSource(strings = {"direct", "forwarded", "node"})
   void undecidedCodeIsNoVote(String path) {
     startCluster(3);
     selectPath(path);
     assertThat(writeReading(2, 5)).isEqualTo(SAVED);
     getNode(2).kill();
-    List<FrameRule> rules = reportUndecided(getNode(0));
+    List<FrameRule> rules = new ArrayList<>(reportUndecided(getNode(0), getNode(1)));
+    rules.addAll(reportUndecided(getNode(1), getNode(0)));
 
     assertThat(writeReading(2, 4)).isEqualTo(Outcome.TIMEOUT);
 
@@ -213,10 +214,10 @@ class GenerationTest extends RawRecordFixture {
   }
 
   /** Rewrites the outcome of each vote of {@code home} that has one exception. */
-  private List<FrameRule> reportUndecided(SimulatedNode home) {
+  private List<FrameRule> reportUndecided(SimulatedNode home, SimulatedNode otherHome) {
     ByteBuffer body = new ByteSink().putShort(0).putByte(OutcomeCodes.UNDECIDED).toBuffer();
     List<FrameRule> rules =
-        Stream.of(client.getAddress(), getNode(1).getAddress())
+        Stream.of(client.getAddress(), otherHome.getAddress())
             .map(
                 destination ->
                     FrameRule.rewriteFrames(
