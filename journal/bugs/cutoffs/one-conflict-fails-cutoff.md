@@ -23,4 +23,6 @@ A tie now delays the closing while the third home is `DOWN`. Below feature level
 **What remains.** A rejected value is still billed if the only home that rejected it is lost, `DOWN`, out of capacity, leaves without answering, or is over 2 s late while two homes agree. The same holds if that home has replaced the evidence by a conflict of a higher version.
 Without that home, the answers equal those of a saved value whose second home is gone, which must be billed.
 
+**The first fix bred a bug** (seed 930191). A deletion below a conflict counted as contested, its marker was malformed, and the transfer stalled for good (`keepsADeletionBelowARejectedValue`).
+
 **Tests.** `CutoffConflictTest`. `CutoffChecker` no longer excuses a tie after a `DOWN` verdict, a late second vote, or a failure for an undecided key at level 5.

@@ -274,7 +274,8 @@ final class PageMerger {
             : winner;
       } else if (isTie || markerMask != 0) {
         return markUndecided(winner);
-      } else if (!winner.hasLaterValue) {
+      } else if (!winner.hasLaterValue || Records.isTombstone(winner.buffer, winner.offset)) {
+        // A tombstone has no second value, and no marker can stand for it.
         return winner;
       }
       excludedMask |= winner.pageMask;

@@ -123,10 +123,7 @@ public final class Meter {
   /** As {@link #identify}. A conflict also hides whether a lower version has had a later value. */
   Version identifyInCutoff(ByteBuffer buffer, int offset) {
     KeyVersion keyVersion = KeyVersion.fromRecord(buffer, offset);
-    return ConflictMarkers.isMarker(buffer, offset)
-            && versions.stream()
-                .anyMatch(
-                    it -> it.keyVersion.isAbove(keyVersion) && hasSeveralValues(it.keyVersion))
+    return ConflictMarkers.isMarker(buffer, offset) && hasHigherConflict(keyVersion)
         ? getMarker(keyVersion)
         : identify(buffer, offset);
   }

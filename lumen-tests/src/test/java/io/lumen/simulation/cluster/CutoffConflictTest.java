@@ -315,6 +315,18 @@ class CutoffConflictTest {
     assertThat(script.read(OTHER_KEY)).isEqualTo("other");
   }
 
+  /** The conflict stands for all lower versions, but a deletion has no second value. */
+  @Test
+  void keepsADeletionBelowARejectedValue() {
+    script.writeOnlyTo(new RecordList().addDeletion(toBytes(KEY), 0, 2, script.time), script.a);
+    assertThat(writeOnlyTo(3, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
+    writeOnlyTo(3, 0, "loser", script.b);
+    script.holds.release(repairRules);
+    script.replaceDisk(script.c);
+
+    closeAndExpect("");
+  }
+
   @Test
   void marksATieIfTheThirdHomeIsLost() {
     writeTwoValuesBeforeCutoff();
