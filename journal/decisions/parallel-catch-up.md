@@ -31,9 +31,18 @@ The conditions for a vote are unchanged: `Pull.isComplete`, `CatchUp.Task.isComp
 
 ## Measurements
 
-Three TLS nodes with 4 CPUs each on an otherwise idle EPYC VM, logs in tmpfs, values of 200 bytes, and loopback. The driver was a variant of `measure_recovery restart rebuild` that also samples threads. Times run from listening to the vote.
+Three TLS nodes on an EPYC VM, with logs in tmpfs, values of 200 bytes, and loopback. The driver was a variant of `measure_recovery restart rebuild` that also samples threads. Times run from listening to the vote.
 
-Each change's own gain, in single runs of an intermediate build with switches, two clusters at a time on that machine: 15 M records at 700,000 writes/s, 6 s down.
+4fc44505 and 87d75d6d ran alternately on a shared machine, with 4 M records, 200,000 writes/s and 8 s down. Each source had one CPU, and the receiver two, so the workers hardly count. No request failed.
+
+| Build | Catch-up, s | Median second's p99, ms; usually 10 to 15 | Lost disk, s | Its p99; usually 7 to 8 |
+|---|---|---|---|---|
+| Old | 4.5, 3.7, 4.4 | 20, 14, 17 | 9.8, 10.9, 9.6 | 16, 18, 15 |
+| New | 3.5, 3.5, 2.4 | 15, 17, 14 | 7.2, 6.0; the driver's time limit ended the third | 18, 16 |
+
+The worst seconds had 15 to 127 ms before, and 17 to 76 ms now. The final build was not timed on a quiet machine with 4 CPUs for each node, and a rack's restart at 75% of capacity was not run.
+
+Each change's own gain, in single runs of an intermediate build with switches, two clusters at a time on an otherwise idle machine, with 4 CPUs for each node: 15 M records at 700,000 writes/s, 6 s down.
 That build had one task for each thread, and still the first two faults of the next section.
 
 | Build | Catch-up, s | Lost disk, s | Median second's p99 in each, ms; usually 8 to 10 |
@@ -48,7 +57,7 @@ The runs of 14.6 and 11.7 s were the first on that machine, and had a usual p99 
 
 ## What failed
 
-- **A share of up to 95% of the source's loop** gained nothing. With encryption outside the share, and one source limited to half of its CPUs, the p99 was 720 ms against 18 ms for 4fc44505.
+- **A share of up to 95% of the source's loop** gained nothing. With encryption outside the share, and one source limited to half of its CPUs, the p99 was 720 ms against 18 ms for 4fc44505, although the catch-up took 8 s instead of 16. With encryption inside a share of 20%, three smaller runs had 234, 33 and 23 ms, against 19. The fall to 10% came after those, and was not measured on processes.
 - **One queued step for each waiting reply.** Each step took four replies, so the queue grew, and a digest reply waited for 1 s behind it. This was on the main branch for 40 minutes.
 - **The link's own estimate of its round trip** is 0 on a connection that the other node has opened.
 
