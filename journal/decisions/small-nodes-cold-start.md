@@ -75,3 +75,9 @@ It reached 54,000 writes/s, with no wrong answer and no `DOWN` verdict. From sec
 - A commit took 44 ms, with 1,000 logs on one disk. No second had a p99 under 1 s, except the last partial one.
 
 To try next: run `bench` on CPUs that the nodes do not use, to separate the two; and count the run queue delay in `WorkerCount`.
+
+## 1,000 nodes no longer started
+
+Two runs on an idle 32-core EPYC VM, of 90412379 and 0ecb925f, did not finish `cluster start --profile small --nodes 1000` in 500 and 275 s. In the second, all processes ran after about 170 s, the load average then rose to 2,500, and 23 nodes voted.
+915 warnings of `UDP_BLOCKED` and 631 of refused outbound peer connections suggest that late heartbeats make the nodes open TCP connections, which delays the heartbeats further. That was not traced.
+4fc44505 was not run, so it is unknown when this began. With 12 nodes, a start takes 2.3 CPU-seconds in both it and 90412379.
