@@ -60,7 +60,7 @@ class WarmUpIT extends ClusterTestBase {
                 "--data-directory=" + directory.resolve("data"),
                 "--port=" + FreePorts.reserve(3),
                 "--credentials=" + credentials,
-                "--warm-up=1s")
+                "--warm-up=5s")
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();

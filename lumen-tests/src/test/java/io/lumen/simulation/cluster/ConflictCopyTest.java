@@ -130,6 +130,46 @@ class ConflictCopyTest extends RecoveryFixture {
     assertHomesHold(saved);
   }
 
+  @Test
+  void joinInTheRackOfAStoppedHomeWaitsForIt() {
+    startCluster(3);
+    List<FrameRule> rules = storeConflict();
+    getNode(0).kill();
+    runForSeconds(15);
+
+    cluster.addNode(getNode(0).getRack()).start();
+    waitUntilJoint();
+    runForSeconds(20);
+    getNode(0).start();
+    new FrameHolds(cluster).release(rules);
+    cluster.waitUntilStable();
+    runForSeconds(300);
+
+    assertHomesHold(saved);
+  }
+
+  /** Expected to fail once this open bug is fixed: the evicted disk could still decide the tie. */
+  @Test
+  void evictionOfAnIntactHomeLeavesAMarker() {
+    startCluster(6);
+    byte[] key = keys.getFirst();
+    List<SimulatedNode> homes = listHomes(key);
+    RecordList savedRecord = createRecords(List.of(key), SEQUENCE, "saved");
+    var holds = new FrameHolds(cluster);
+    List<FrameRule> rules =
+        homes.stream().flatMap(it -> holds.drop(it, FrameType.GET_DIGESTS).stream()).toList();
+    storeRecords(homes.get(2), createRecords(List.of(key), SEQUENCE, "earlier"));
+    storeRecords(homes.get(0), savedRecord);
+    storeRecords(homes.get(1), savedRecord);
+
+    evictNode(homes.get(0));
+    homes.get(0).start();
+    holds.release(rules);
+    runForSeconds(300);
+
+    assertThat(listHomes(key)).anyMatch(home -> isMarker(home, key));
+  }
+
   /** Rack 0 has most of the members, so that its loss needs a recovery. */
   @Test
   void recoveryThatLosesOneHomeSelectsNoValue() {
