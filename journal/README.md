@@ -20,6 +20,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [DBSIZE and scans of stock cluster clients](decisions/cluster-client-counts.md): current
 - [The whole cluster's state from any node](decisions/cluster-status.md): current
 - [What a ring change copies in a tie](decisions/conflict-marker-copies.md): current
+- [What a node's CPU goes to on the national fleet: stalls](decisions/cost-of-stalls.md): current
 - [Reloading credentials](decisions/credentials-reload.md): current
 - [Billing cut-offs](decisions/cutoffs.md): current
 - [The data path: direct and forwarded, paced output, credit](decisions/data-path.md): current
@@ -55,6 +56,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Named tokens](decisions/named-tokens.md): current
 - [A saturated event loop forks its reads and its table writes](decisions/node-fork-join.md): superseded by node-threads
 - [Each thread of a saturated node processes the frames that it has read](decisions/node-threads.md): current
+- [A catch-up uses its whole share, the workers and both sources](decisions/parallel-catch-up.md): current
 - [A node reports its own pauses in surveys](decisions/pauses-in-surveys.md): current
 - [Fewer polls for RESP and HTTP, and what limits the client](decisions/poll-interval.md): current
 - [A power cut on one machine](decisions/power-cut-test.md): current
@@ -368,6 +370,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/gateways
 
 - [Aborted HTTP batches exhausted the heap](bugs/gateways/aborted-batches-exhaust-heap.md): fixed
+- [A RESP or HTTP request could wait for admission without limit](bugs/gateways/admission-wait-has-no-deadline.md): fixed
 - [`:batchPut` ignored `Lumen-Generation`, `Lumen-Time` and a query](bugs/gateways/batch-put-ignores-generation-header.md): fixed
 - [A cluster client could not start while two homes were busy](bugs/gateways/busy-homes-refuse-slot-map.md): fixed
 - [Closed event streams count against the limit of 4 filters for 15 s](bugs/gateways/closed-streams-keep-filter-slots.md): open
@@ -402,9 +405,11 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/history
 
+- [Joins in two racks hide a saved value for good](bugs/history/concurrent-joins-replace-saved-value.md): fixed
 - [`DBSIZE` was `UNAVAILABLE` when one node paused](bugs/history/dbsize-fails-with-a-quorum.md): fixed
 - [`DBSIZE` omitted saved keys after a partition](bugs/history/dbsize-omits-saved-keys.md): fixed
 - [A write with differing votes waited for a lagging third home](bugs/history/disputed-write-waits-for-lagging-home.md): fixed
+- [A ring change beside a stopped home hides a saved value](bugs/history/join-beside-stopped-home-loses-saved-value.md): open
 - [`STALE_GENERATION` and `SUPERSEDED` reported a version that one home held](bugs/history/outcome-of-one-home.md): fixed
 - [A pipelined read returned a write that was `SUPERSEDED`](bugs/history/pipelined-read-returns-superseded-write.md): fixed
 - [A pipelined read failed after a reset that had succeeded](bugs/history/read-after-superseded-reset-fails.md): fixed
@@ -489,6 +494,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Duplicates of a refused write are answered late](bugs/overload/refused-duplicates-wait-for-deadline.md): fixed
 - [A burst with many readings for each key gets needless errors](bugs/overload/repeated-keys-overload-burst.md): fixed
 - [RESP batches at any node collapse on 300 one-core machines](bugs/overload/resp-batches-on-300-nodes.md): open
+- [RESP failed requests at every cold start](bugs/overload/resp-cold-start-fails-requests.md): fixed
 - [Read reservations limited a gateway to 1,100 keys in flight](bugs/overload/resp-read-reservation-collapse.md): fixed
 - [A sender stayed with a slow coordinator, and refused writes that had two healthy homes](bugs/overload/slow-coordinator-keeps-traffic.md): fixed
 - [Beside a dead home, goodput is 70% of a slow disk's capacity](bugs/overload/slow-disk-beside-dead-home-loses-goodput.md): open
@@ -565,6 +571,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A sender that was not connected to a healthy home dropped its copy](bugs/replication/idle-sender-drops-third-copy.md): fixed
 - [With two full homes, a larger value was stored on the third](bugs/replication/larger-value-two-full-homes.md): fixed
 - [A pause and a disk replacement renewed the receive time](bugs/replication/late-copy-renews-receive-time.md): fixed
+- [With a round trip above 40 ms, catch-ups and copies ran at their minimum rate](bugs/replication/long-round-trip-slows-copies.md): fixed
 - [A lower write got `SAVED` after a higher one got `SUPERSEDED`](bugs/replication/lower-write-saved-after-superseded.md): fixed
 - [During an upgrade, homes with two values of one sequence do not converge](bugs/replication/mixed-conflict-never-converges.md): superseded by majority-value
 - [During an upgrade, a conflict in a ring change replaced the saved value](bugs/replication/old-coordinator-conflict-during-copy.md): superseded by majority-value
@@ -625,6 +632,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Leads on membership, ring changes, recovery and eviction](bugs/reviews/leads-ring.md): current
 - [Leads of the storage and disk testers](bugs/reviews/leads-storage.md): current
 - [A tester's leads on load and failure detection](bugs/reviews/leads-stress.md): current
+- [Review of the test changes for speed and conflicts](bugs/reviews/test-changes-for-speed-and-conflicts.md): current
 - [Review of changes to fault tests](bugs/reviews/test-changes.md): current
 - [Faults of 0.4.0 that were seen once, or only by reading](bugs/reviews/unreproduced-faults-of-0.4.0.md): open
 - [Tests and promises that were weakened before 0.2.0](bugs/reviews/weakened-tests.md): current
@@ -697,7 +705,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Requests failed when all nodes deleted the old cluster secret together](bugs/security/secret-rotation-fails-requests.md): fixed
 - [A mistyped token raised a cluster notice that advised SIGHUP](bugs/security/typo-raises-token-rejected.md): fixed
 - [A rolling restart onto an untrusted certificate passed every check](bugs/security/untrusted-certificate-looks-healthy.md): fixed
-- [Without the shared admin token, an empty node waits 30 s and starts cold](bugs/security/warm-up-needs-shared-admin-token.md): open
+- [Without the shared admin token, an empty node waited 30 s and started cold](bugs/security/warm-up-needs-shared-admin-token.md): fixed
 - [A token file of zeros was a valid token](bugs/security/zeroed-token-file-is-valid.md): fixed
 
 ## bugs/status

@@ -14,6 +14,7 @@ Each tester is a model. Each worked for 20 to 45 minutes on three or four shared
 | Cut-offs, clocks, import | 98e510b2 | 8, of which 4 new | A rolling upgrade over four days; a table at 98% of the limit |
 | Storage, counts | 98e510b2 | 2, both new and open | Full disks of 0.4.0 through an upgrade; power cuts inside a split batch; 21,000 counts under inserts and faults |
 | The lease, pauses | 66d35357 | 6, of which 3 new; 2 are open | 203,000 writes through 63 faults; blocked UDP; the rise to level 5 |
+| Two values, restarts, upgrades | a05141da | 2, both new; one is partly open | 63 M writes and 18 M reads through restarts, an upgrade and a rollback; 13 cut-offs on mixed releases; 78,000 checks of markers in five interfaces |
 
 The fixes of the testers' finds in the later rows have had no tester of their own.
 
@@ -50,13 +51,15 @@ Nobody has reviewed the tests that the second round of fixes changed: in `SinkRe
 - `--time-format` takes a 13-digit counter for Unix milliseconds.
 - A `Lumen-Time` trailer of a chunked `PUT`, and the header `Lumen_Generation`, are ignored.
 - With a producer's clock two days behind, the sink rejects a correct generation. A dead letter with a timestamp of 1970 expires at once.
+- In a recovery, `ConflictWriter.storeMarkers` marks the version that is stored when it runs, which may be higher than the one that had the conflict.
+- Two abstentions during an upgrade can fail partitions of a cut-off. A history of 1.6 M events had three keys with two `SAVED` values, probably the known bug.
 - A resumed pull covers no missed delete, so links that keep failing can delay an erasure on a node with few writes.
 
 **Availability:**
 - After values shrink, a catch-up of a full node omitted 21 to 25% of the keys with its table at 70%, in 2 of 2 runs; 0.4.0 had all. Repair ended that within 20 s. A rolling restart of large tables may rely on it.
 - A batch that an open cut-off splits blocks its home's later writes. After one value of 64 KiB, a parallel phase takes only 128 records.
 - `RingLease` asks the same first 8 pending members over TCP in each retry. A cut-off group whose ring is still at level 4 never loses its lease.
-- `RingFetcher` (5 s), `EpochConfirmation` (800 ms), `Locator` (1 s) and a new TLS client's timeout do not allow the documented one-way delay of 500 ms. With a round trip above 40 ms, catch-ups and copies run at their minimum rate.
+- Aborting the eviction of the last node of 0.4.0 may block the others' rollback (`findCommonLevel`). `ParallelCopier`'s buffers, at most 4 MiB, are not charged to `ResourcePlan`.
 - One timed-out key beside two full homes makes the feed repeat every key in each round.
 - A closing that waits for a stopped home delays all later ones, whose open spaces the capacity formula omits. A cluster of 0.4.0 with more kept cut-offs than the heap quota allows may fail each new one.
 - A truncated read gets a second deadline of 5 s, and a connection's whole reads run one at a time.

@@ -1,6 +1,6 @@
 # Where the time goes, on separate machines
 
-Status: current for the commits that it names. [The release's runs](release-0.4.0-fleets.md#where-the-time-goes) are the latest.
+Status: current for the commits that it names. [The runs after 0.4.0](fleets-after-0.4.0.md) are the latest.
 
 ## Questions, written before the runs
 
