@@ -87,8 +87,17 @@ Printing each reason showed no report of spare CPU among them, but silence for f
 
 So a small loss is not ruled out, although the simulator shows none in 12 pairs. The second row's change had no clear gain, and was dropped.
 
-**A later build is worse,** with 172,000 and 217,000 failures in the first 25 s, although the script passes. The previous routing classes failed as often on it: 47,286 against 51,649 in 7 s, in one pair.
-Both had about 350 connections after 2 s, instead of 210, and no rule of this entry opens a link so early. The suspect is `admitsFurtherLinks`: clients that share threads may connect so gradually that a node sees no backlog. That was not traced.
+**A later build seemed worse,** with 172,000 and 217,000 failures in the first 25 s. Those runs overlapped a full CI, and had no control beside them. The regression did not reproduce,
+so nothing was reverted. The unchanged script ran side by side, on 5 to 8 separate CPUs for each run. The later build is a76c7b60, or in the first four runs a build of 40 minutes earlier with all suspected commits.
+
+| Failures in the first 25 s | 0ec93e67 | The later build |
+|---|---|---|
+| As packaged | 32,890; 54,074; 72,850; 80,956; 13,220; 46,433 | 12,540; 900; 14,560; 18,660; 2,280; 0; 0 |
+| A busy loop on each CPU | 60; 14,770; 6,420; 16,580 | 28,520; 14,010; 4,110; 0 |
+| Without `lib/lumen.aot` | 321,093; 326,413; one run failed with 4 clients already | 128,566; 173,058; 289,463 |
+
+Only a missing AOT cache gave counts of that size, in both builds. Whether the two bad runs had a valid cache is unknown. A modified jar invalidates it, so compare only packaged builds.
+**Without the cache, the script's verdict failed in two of the later build's three runs,** and in neither of the two complete runs of 0ec93e67. So a slower recovery of such nodes is not ruled out.
 
 **A co-replica's report can be old:** up to 5 s in such a storm. If it precedes the storm, all three nodes claim to be the busiest. Ignoring reports older than 1 or 2 s gained nothing in three pairs on processes.
 It failed 80 to 200 requests in `clientsLeaveASlowHomeIfHandshakesAreFree`, whose node is too slow to read any. The heartbeats would carry the load past that queue; that was not built.
