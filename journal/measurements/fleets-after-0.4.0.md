@@ -43,7 +43,7 @@ Commit 81017011. 300 servers with one core and 40 load machines with 6; 40 M met
 | 200 (150 ms) | 408 ms | **457 ms**, about 200 in most seconds; no error | Node 0.27, steal 0.10, idle 0.21 |
 | 1,000 new ones | 9,287 errors; median 1.1 s | **14,367 errors**; median about 550 ms after 4 s | Node 0.27, steal 0.14, idle 0.16 |
 
-The RESP collapse has ended, but **a standing queue remains, and its cause is not traced**. It is no cold start. The busiest servers had no idle time, and 8 became `SLOW` in the first run.
+The RESP collapse has ended, but **a standing queue remains, and its cause is not traced**. It is no cold start. The busiest servers had no idle time, and 7 became `SLOW` in the first run.
 A batch waits for the slowest of 100 replica sets, and its client cannot avoid a slow gateway; that is a guess. `--read-rate 0` was not run.
 Of the 1,000 clients' errors, 93% were on one load machine. Those with a recorded cause nearly all expired unsent, for lack of credit.
 
