@@ -74,3 +74,29 @@ Clients with all keys ran on nearly empty tables. 80 had **25.7 M errors** in 50
 **What stands in the way.** With all keys, a call waits for every replica set, and one set with two starved homes has no quorum that keeps up. No routing hides that; only moving its partitions would.
 A node's event loop is the other limit: it needs half a core at this load, and a host that takes half of its CPU time leaves it no spare time for a catch-up.
 The surge and the power cut were not repeated.
+
+## A restart, against 4fc44505 on the same machines
+
+Three separate replica sets, each with three 4-core servers and four load machines: 25 M meters at 415,000 writes/s. Each ran both builds on new nodes, one set in the other order. The node was down for 5 s. Both tables took 37 core-hours.
+In five of the six runs, one server lost 1.1 to 1.8 cores to steal time; in the first set's old run, 0.5. The p99 is that of the median second, and was 17 to 23 ms before the fault.
+
+| | 4fc44505 | ff084300 | Goal |
+|---|---|---|---|
+| A killed node votes, s | 56, 86, 39 | **45, 40, 53** | 24 |
+| The p99 meanwhile, ms | 28, 199, 102 | **112, 145, 5,947** | Twice the usual |
+| A lost disk votes, s | Over 122, over 90, 115 | **50, 73, 101** | 40 |
+| The p99 meanwhile, ms | 26, 245, 173 | **51, 657, 11,665** | |
+| Errors | None | 0, 0, **234,484** | |
+| Cores of the set before the fault | 1.6, 1.7, 1.6 | 1.6, 2.2, 2.0 | |
+
+So a lost disk is copied sooner, a restart's gain is within the noise, and **the p99 beside a starved source was worse in five of six cases**. In the worst run that source lost 2.1 cores, against 1.7 with the old build, and its workers ran twice as much.
+
+The guess was that its event loop waits for starved workers. `no-fork-beside-live-requests.patch` removes that wait. New machines ran three builds in rotation, with the kill at second 70, while real-time busy loops took a third of one source's CPU time.
+
+| Seconds until the vote; p99 in ms | 4fc44505 | ff084300 | With the patch |
+|---|---|---|---|
+| Set 1 | 28; 30 | The load did not start. | 21; 27 |
+| Set 2 | 57; 37 | 41; 41 | 38; 82 |
+| Set 3, whose other source lost 0.6 to 1.5 cores to steal time | 64; 141 | 51; 166 | Over 75; 93 |
+
+No request failed. **That neither repeats the worse p99 nor shows a gain of the patch**, so the patch is not shipped, and the known issues list the suspicion. A rack's restart at 75% of capacity was not run.
