@@ -16,12 +16,14 @@ import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,14 +47,20 @@ public final class RingLease {
   /** Covers the gossip of a refuted verdict, and the commit of a vote that preceded the expiry. */
   private static final long RECOVERY_MARGIN_NANOS = SECONDS.toNanos(2);
 
-  /** The answers to one burst fit in the default UDP receive buffer. */
-  private static final int BURST_SIZE = 64;
+  /**
+   * Limits the unanswered requests. All members of a first ring ask at once, and heartbeats share
+   * their receive buffers.
+   */
+  private static final int WINDOW_SIZE = 16;
+
+  /** An unanswered request leaves the window after this time, or when it is due again. */
+  private static final long WINDOW_TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
 
   private static final long BURST_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   private static final long STEP_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final int ATTEMPTS_PER_RENEWAL = 10;
 
-  /** After this many unanswered datagrams, a few members of each burst are also asked over TCP. */
+  /** After this many retry intervals, a few members of each burst are also asked over TCP. */
   private static final int UDP_ATTEMPT_COUNT = 3;
 
   private static final int TCP_BURST_SIZE = 8;
@@ -67,14 +75,11 @@ public final class RingLease {
   private boolean isStepScheduled;
   private volatile long expiryNanos;
 
-  /** How often a renewal has asked one member, and when it asks again. */
-  private record Requests(int count, long retryNanos) {}
-
   /** One round of requests, which carry its start time as their ID. */
   private static final class Renewal {
     final long startNanos;
     final Set<Long> grantingDiskIds = new HashSet<>();
-    final Map<Long, Requests> requestsByDiskId = new HashMap<>();
+    final Map<Long, Long> sendNanosByDiskId = new HashMap<>();
 
     Renewal(long startNanos) {
       this.startNanos = startNanos;
@@ -199,26 +204,27 @@ public final class RingLease {
 
   private void sendRequests(Renewal current, List<NodeInfo> pendingNodes, long retryNanos) {
     long nowNanos = heartbeatLoop.getNanos();
-    List<Address> udpAddresses = new ArrayList<>();
-    List<Address> tcpAddresses = new ArrayList<>();
-    for (NodeInfo node : pendingNodes) {
-      Requests sent =
-          current.requestsByDiskId.getOrDefault(node.diskId(), new Requests(0, nowNanos));
-      if (udpAddresses.size() < BURST_SIZE && nowNanos - sent.retryNanos() >= 0) {
-        current.requestsByDiskId.put(
-            node.diskId(), new Requests(sent.count() + 1, nowNanos + retryNanos));
-        udpAddresses.add(node.address());
-        if (sent.count() >= UDP_ATTEMPT_COUNT && tcpAddresses.size() < TCP_BURST_SIZE) {
-          tcpAddresses.add(node.address());
-        }
-      }
-    }
-    membership.requestLease(udpAddresses, current.startNanos);
-    if (!tcpAddresses.isEmpty()) {
-      membership.requestLease(tcpAddresses, current.startNanos, tcpSender);
-    }
-    if (udpAddresses.size() == BURST_SIZE) {
-      scheduleStep();
+    ToLongFunction<NodeInfo> getAgeNanos =
+        node -> {
+          Long sendNanos = current.sendNanosByDiskId.get(node.diskId());
+          return sendNanos == null ? Long.MAX_VALUE : nowNanos - sendNanos;
+        };
+    long timeoutNanos = Math.min(retryNanos, WINDOW_TIMEOUT_NANOS);
+    long inFlightCount =
+        pendingNodes.stream().filter(it -> getAgeNanos.applyAsLong(it) < timeoutNanos).count();
+    // Oldest first, so that the retries to silent members do not starve the other members.
+    List<NodeInfo> dueNodes =
+        pendingNodes.stream()
+            .filter(it -> getAgeNanos.applyAsLong(it) >= retryNanos)
+            .sorted(Comparator.comparingLong(getAgeNanos).reversed())
+            .limit(Math.max(0, WINDOW_SIZE - inFlightCount))
+            .toList();
+    dueNodes.forEach(it -> current.sendNanosByDiskId.put(it.diskId(), nowNanos));
+    List<Address> addresses = dueNodes.stream().map(NodeInfo::address).toList();
+    membership.requestLease(addresses, current.startNanos);
+    if (!addresses.isEmpty() && nowNanos - current.startNanos >= UDP_ATTEMPT_COUNT * retryNanos) {
+      membership.requestLease(
+          addresses.stream().limit(TCP_BURST_SIZE).toList(), current.startNanos, tcpSender);
     }
   }
 

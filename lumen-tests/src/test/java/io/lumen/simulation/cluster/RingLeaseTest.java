@@ -11,7 +11,9 @@ import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Ring;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -151,7 +153,7 @@ class RingLeaseTest extends RecoveryFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4, 9})
+  @ValueSource(ints = {3, 4, 9, 60})
   void otherRacksVoteThroughoutTheOutageOfOne(int nodeCount) {
     startCluster(nodeCount);
     String rack = getNode(0).getRack();
@@ -164,6 +166,28 @@ class RingLeaseTest extends RecoveryFixture {
                 () -> !cluster.getRunningNodes().stream().allMatch(SimulatedNode::isVoting),
                 SECONDS.toNanos(60)))
         .isFalse();
+  }
+
+  /** The run spans two renewals. A request to every member would be 59 datagrams at once. */
+  @Test
+  void renewalLimitsItsUnansweredRequests() {
+    startCluster(60);
+    runForSeconds(5);
+    Address address = getNode(30).getAddress();
+    Map<Long, Integer> datagramCountsByNanos = new HashMap<>();
+    cluster
+        .getNetwork()
+        .dropDatagrams(
+            (source, _) -> {
+              if (source.equals(address)) {
+                datagramCountsByNanos.merge(cluster.getSimulation().getNanos(), 1, Integer::sum);
+              }
+              return false;
+            });
+
+    runForSeconds(13);
+
+    assertThat(datagramCountsByNanos.values()).contains(16).allMatch(count -> count < 32);
   }
 
   private void runRecoveryUntil(SimulatedNode node, BooleanSupplier condition) {
