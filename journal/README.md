@@ -655,6 +655,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Ring commands timed out if their first seed was cut off](bugs/ring/isolated-first-seed.md): fixed
 - [Commands reported success through an isolated seed](bugs/ring/isolated-seed-reports-success.md): fixed
 - [A join became final onto dead joiners](bugs/ring/join-completes-with-dead-homes.md): fixed
+- [The lease of a first ring floods 1,000 nodes](bugs/ring/lease-floods-a-large-first-ring.md): fixed
 - [A node that is stopped for maintenance blocks evictions in its rack](bugs/ring/maintenance-blocks-other-eviction.md): open
 - [`maintenance --end` left an interrupted `--for` pending](bugs/ring/maintenance-end-keeps-request.md): fixed
 - [init created a ring that its 0.2.0 members could not join](bugs/ring/mixed-init-excludes-old-nodes.md): superseded by version-fence
