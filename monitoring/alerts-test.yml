@@ -35,11 +35,12 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "A ring change does not finish, as seen by a."}
-  - name: one meter that has reset its sequence raises an alert, and one replay does not
+  - name: one meter that has reset its sequence raises an alert, and one replay or late packets do not
     interval: 30s
     input_series:
-      - {series: 'lumen_writes_total{job="lumen-reset", outcome="SUPERSEDED"}', values: 0+2x80}
-      - {series: 'lumen_writes_total{job="lumen-replay", outcome="SUPERSEDED"}', values: 0 90000x79}
+      - {series: 'lumen_blocked_writes_total{job="lumen-reset", outcome="SUPERSEDED"}', values: 0+2x80}
+      - {series: 'lumen_writes_total{job="lumen-late", outcome="SUPERSEDED"}', values: 0+2x80}
+      - {series: 'lumen_blocked_writes_total{job="lumen-replay", outcome="SUPERSEDED"}', values: 0 90000x79}
     alert_rule_test:
       - eval_time: 35m
         alertname: LumenWritesSuperseded
@@ -156,8 +157,9 @@ tests:
   - name: a meter that is stale every 15 minutes raises an alert, one late resend does not, and neither is a failure
     interval: 1m
     input_series:
-      - {series: 'lumen_writes_total{job="lumen-stale", outcome="STALE_GENERATION"}', values: 0 1x14 2x14 3x14}
-      - {series: 'lumen_writes_total{job="lumen-resend", outcome="STALE_GENERATION"}', values: 0 5x44}
+      - {series: 'lumen_blocked_writes_total{job="lumen-stale", outcome="STALE_GENERATION"}', values: 0 1x14 2x14 3x14}
+      - {series: 'lumen_writes_total{job="lumen-late", outcome="STALE_GENERATION"}', values: 0 1x9 2x34}
+      - {series: 'lumen_blocked_writes_total{job="lumen-resend", outcome="STALE_GENERATION"}', values: 0 5x44}
     alert_rule_test:
       - {eval_time: 20m, alertname: LumenStaleGenerations, exp_alerts: []}
       - eval_time: 27m
@@ -167,6 +169,18 @@ tests:
             exp_annotations: {summary: "Writes keep being refused as STALE_GENERATION, so a meter's readings are not stored."}
     promql_expr_test:
       - {eval_time: 2m, expr: 'ALERTS{alertname="LumenWritesFailing"}', exp_samples: []}
+  - name: damage that a start found raises an alert for a day
+    interval: 1m
+    input_series:
+      - {series: 'lumen_log_damage_total{instance="a"}', values: 1x1500}
+      - {series: 'process_start_time_seconds{instance="a"}', values: 0x1500}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: LumenDiskDamage
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a found damaged data on its disk."}
+      - {eval_time: 1450m, alertname: LumenDiskDamage, exp_alerts: []}
   - name: a lost audit entry raises an alert
     interval: 1m
     input_series:

@@ -149,8 +149,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no disk space for its log."
+      # What a start finds is in the first sample of its process, so it may be no increase.
       - alert: LumenDiskDamage
-        expr: increase(lumen_log_damage_total[1d]) > 0
+        expr: >
+          increase(lumen_log_damage_total[1d]) > 0
+          or (lumen_log_damage_total > 0 and time() - process_start_time_seconds < 86400)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged data on its disk."
@@ -175,15 +178,15 @@ groups:
           summary: "{{ $value | humanize }} replica writes per second are left to repair."
   - name: lumen-meters
     rules:
+      # One late resend raises none of these two; a meter that reports every 15 minutes does.
       - alert: LumenWritesSuperseded
-        expr: sum by (job) (rate(lumen_writes_total{outcome="SUPERSEDED"}[2m])) > 0
-        for: 30m
+        expr: sum by (job) (rate(lumen_blocked_writes_total{outcome="SUPERSEDED"}[20m])) > 0
+        for: 25m
         labels: {severity: warning}
         annotations:
           summary: "Writes keep being SUPERSEDED, so a meter may have reset its sequence."
-      # One late resend after a swap raises none; a meter that reports every 15 minutes does.
       - alert: LumenStaleGenerations
-        expr: sum by (job) (rate(lumen_writes_total{outcome="STALE_GENERATION"}[20m])) > 0
+        expr: sum by (job) (rate(lumen_blocked_writes_total{outcome="STALE_GENERATION"}[20m])) > 0
         for: 25m
         labels: {severity: warning}
         annotations:

@@ -19,6 +19,8 @@ public final class ProcessMetrics {
   private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
   private static final double TICKS_PER_SECOND = 100;
   private static final int PAGE_BYTES = 4096;
+  private static final long START_SECONDS =
+      ProcessHandle.current().info().startInstant().orElseThrow().getEpochSecond();
 
   // Indexes into /proc/self/stat, counted from the field after the command name.
   private static final int USER_TICKS_INDEX = 11;
@@ -39,6 +41,8 @@ public final class ProcessMetrics {
       return List.of(
           createCounter(
               "process_cpu_seconds", "User and system CPU time.", ticks / TICKS_PER_SECOND),
+          createGauge(
+              "process_start_time_seconds", "When the process started.", (double) START_SECONDS),
           createGauge(
               "process_resident_memory_bytes",
               "Resident memory.",

@@ -13,6 +13,7 @@ import io.lumen.protocol.ScrubStatus;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.storage.RecordStore;
+import io.lumen.storage.WriteResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -185,6 +186,17 @@ public final class NodeMetrics {
     addCounter("log_written_bytes", "Bytes written to the disk.", store.getWrittenBytes());
     addCounter("log_applied_bytes", "Record bytes that writes logged.", store.getAppliedBytes());
     addCounter("log_copied_bytes", "Record bytes that cleaning copied.", store.getCopiedBytes());
+    Map<String, Double> blockedCounts = new LinkedHashMap<>();
+    for (WriteResult result : List.of(WriteResult.SUPERSEDED, WriteResult.STALE_GENERATION)) {
+      blockedCounts.put(result.name(), (double) store.getBlockedWrites().getCount(result));
+    }
+    metrics.add(
+        new Metric.Labeled(
+            PREFIX + "blocked_writes",
+            "Readings that this home rejected for a stored one that is over an hour older.",
+            true,
+            "outcome",
+            blockedCounts));
     ScrubStatus scrub = store.getScrubber().getStatus();
     addCounter("log_scrubbed_bytes", "Bytes of the log that were reread.", scrub.scrubbedBytes());
     addCounter("log_damage", "Damaged ranges and files that were found.", scrub.damageCount());

@@ -20,6 +20,7 @@ final class DataDirectory {
   private final RandomGenerator random;
   private final @Nullable String lossReason;
   private final boolean wasEmpty;
+  private final boolean hasNewDamage;
   private Identity identity;
 
   /** Checks the directory's owner, replays the log through {@code recovery}, and repairs it. */
@@ -48,6 +49,7 @@ final class DataDirectory {
     List<LogRange> knownDamage = stored == null ? List.of() : stored.knownDamage();
     String damageReason =
         wasEmpty ? null : recovery.findNewDamage(knownDamage, marker == null ? 0 : marker.commit());
+    hasNewDamage = damageReason != null || (stored == null && !wasEmpty);
     List<LogRange> damage = recovery.getDamage();
     if (damage.isEmpty() && (damageReason != null || !knownDamage.isEmpty())) {
       damage = List.of(LogRange.EMPTY);
@@ -110,6 +112,11 @@ final class DataDirectory {
 
   boolean wasEmpty() {
     return wasEmpty;
+  }
+
+  /** Returns whether this start found damage that no earlier one had. */
+  boolean hasNewDamage() {
+    return hasNewDamage;
   }
 
   void replaceDiskId() {

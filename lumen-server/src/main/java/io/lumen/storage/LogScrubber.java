@@ -72,6 +72,7 @@ public final class LogScrubber {
     this.budget = budget;
     buffer = ByteBuffer.allocate(Math.min(config.minSegmentBytes(), MAX_CHUNK_BYTES));
     verifier = createVerifier(0);
+    damageCount = directory.hasNewDamage() ? 1 : 0;
   }
 
   /**

@@ -86,6 +86,7 @@ public final class ParallelAccess {
     ApplyHook hook = applier.getHook() == null ? null : new LockedHook(applier.getHook());
     for (RecordGroup group : groups) {
       group.getApplier().setHook(hook);
+      group.getApplier().setBlockedWrites(applier.getBlockedWrites());
       group.getApplier().setGenerationLimit(applier.getGenerationLimit());
     }
     admittedBytes = computeAdmittedBytes(maxWriteBytes);

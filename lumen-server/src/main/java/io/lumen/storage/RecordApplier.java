@@ -24,6 +24,7 @@ final class RecordApplier {
   private final BitSet unstoredIndexes = new BitSet();
   private @Nullable ApplyHook hook;
   private long generationLimit = Generations.MAX;
+  private BlockedWrites blockedWrites = new BlockedWrites();
   private boolean isCopying;
   private long appliedBytes;
   private long highestTimeOfBatch;
@@ -41,6 +42,14 @@ final class RecordApplier {
 
   @Nullable ApplyHook getHook() {
     return hook;
+  }
+
+  BlockedWrites getBlockedWrites() {
+    return blockedWrites;
+  }
+
+  void setBlockedWrites(BlockedWrites shared) {
+    blockedWrites = shared;
   }
 
   IntConsumer getDeleteListener() {
@@ -145,18 +154,29 @@ final class RecordApplier {
     if (hook != null && entry != Entries.NONE) {
       ByteBuffer stored = table.getBuffer(entry);
       int storedOffset = RecordTable.getOffset(entry);
-      int recordTime = batch.getBuffer().getInt(batch.getOffset(i) + Records.RECEIVE_TIME_OFFSET);
-      boolean hasWriterTime =
-          WriterTimes.getTime(batch.getBuffer(), batch.getOffset(i)) != WriterTimes.NONE;
-      long incomingTime = RecordTable.resolveStoredTime(recordTime, hasWriterTime, receiveTime);
+      long incomingTime = resolveIncomingTime(batch, i, receiveTime);
       if (hook.separatesTimes(Records.getReceiveTime(stored, storedOffset), incomingTime)) {
         hook.onApply(batch, i, receiveTime, incomingTime, stored, storedOffset, result, isStored);
       }
     }
     if (isStored) {
       table.store(batch, i, log.getOpenCommit(), receiveTime);
+    } else if (isClientWrite
+        && (result == WriteResult.SUPERSEDED || result == WriteResult.STALE_GENERATION)
+        && !Records.isTombstone(batch.getBuffer(), batch.getOffset(i))) {
+      blockedWrites.recordLowerVersion(
+          result,
+          resolveIncomingTime(batch, i, receiveTime),
+          Records.getReceiveTime(table.getBuffer(entry), RecordTable.getOffset(entry)));
     }
     return isStored;
+  }
+
+  private static long resolveIncomingTime(RecordBatch batch, int i, int receiveTime) {
+    int recordTime = batch.getBuffer().getInt(batch.getOffset(i) + Records.RECEIVE_TIME_OFFSET);
+    boolean hasWriterTime =
+        WriterTimes.getTime(batch.getBuffer(), batch.getOffset(i)) != WriterTimes.NONE;
+    return RecordTable.resolveStoredTime(recordTime, hasWriterTime, receiveTime);
   }
 
   private boolean exceedsGenerationLimit(RecordBatch batch, int i, long entry) {

@@ -687,6 +687,10 @@ public final class RecordStore implements AutoCloseable {
     return applier.getAppliedBytes();
   }
 
+  public BlockedWrites getBlockedWrites() {
+    return applier.getBlockedWrites();
+  }
+
   /** Returns the record bytes that cleaning logged again since {@link #open}. */
   public long getCopiedBytes() {
     return cleaner.getCopiedBytes();

@@ -50,6 +50,19 @@ class DamagedDirectoryTest {
   }
 
   @Test
+  void startCountsOnlyNewDamage() {
+    harness.disk.corruptByte(harness.listSegments().getFirst(), COMMIT_BYTES);
+
+    harness.reopen();
+    assertThat(harness.store.getScrubber().getStatus().damageCount()).isOne();
+    harness.crashAndReopen();
+    assertThat(harness.store.getScrubber().getStatus().damageCount()).isZero();
+    harness.disk.erase();
+    harness.reopen();
+    assertThat(harness.store.getScrubber().getStatus().damageCount()).isZero();
+  }
+
+  @Test
   void secondDamageIsDetectedBesideKnownDamage() {
     harness.disk.corruptByte(harness.listSegments().getFirst(), COMMIT_BYTES);
     harness.reopen();

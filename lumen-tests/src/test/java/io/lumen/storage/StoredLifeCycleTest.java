@@ -79,6 +79,25 @@ class StoredLifeCycleTest {
   }
 
   @Test
+  void countsTheReadingsOfABlockedMeterButNoLatePacket() {
+    var harness = new StoreHarness(1);
+    BlockedWrites blocked = harness.store.getBlockedWrites();
+    List<Fields> lower =
+        List.of(new Fields("key", 1, 8, false, 0, 0), new Fields("key", 0, 20, false, 0, 0));
+    write(harness, List.of(new Fields("key", 1, 9, false, 0, 0)), true);
+
+    harness.simulation.runFor(900 * SECOND_NANOS);
+    write(harness, lower, true);
+    assertThat(WriteResult.values()).allMatch(result -> blocked.getCount(result) == 0);
+
+    harness.simulation.runFor(BlockedWrites.MIN_STORED_AGE.toNanos());
+    write(harness, lower, false);
+    write(harness, lower, true);
+    assertThat(blocked.getCount(WriteResult.SUPERSEDED)).isOne();
+    assertThat(blocked.getCount(WriteResult.STALE_GENERATION)).isOne();
+  }
+
+  @Test
   void digestCoversGenerationAndTombstone() {
     var harness = new StoreHarness(1);
     List<Long> digests = new ArrayList<>();
