@@ -90,7 +90,7 @@ final class WatchCommand implements Callable<Integer> {
       throw new CommandException(cursorFile + " is the cursor file of a mirror; name another one");
     }
     new FeedFollower(
-            List.of(client),
+            List.of(FeedFollower.PageSource.forClient(client)),
             new FeedFollower.Settings(pattern, ROUND_INTERVAL, cursorFile),
             stored.orElse(FeedProgress.createFirst(null)),
             new Warnings(command.commandLine().getErr()::println))
@@ -99,8 +99,9 @@ final class WatchCommand implements Callable<Integer> {
 
   private record ChangePrinter(StandardOutput output) implements FeedFollower.PageConsumer {
     @Override
-    public void processRecords(RecordList records) {
+    public boolean processRecords(RecordList records) {
       output.printLines(encodeChanges(records));
+      return true;
     }
 
     @Override

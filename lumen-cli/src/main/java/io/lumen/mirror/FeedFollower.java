@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * the cluster refuses. It retries while partitions are unavailable.
  *
  * <p>Invariant: a cursor is stored only after the consumer has processed every page before it, and
- * has reached the {@link OutputMark} that followed them.
+ * has reached the {@link OutputMark} that followed them. A page that the consumer has processed
+ * only in part delays no other key: its range is read on, and then again from the stored cursor.
  */
 public final class FeedFollower {
   /** Even with the largest values, such pages of all ranges take only 16 MiB. */
@@ -47,8 +48,8 @@ public final class FeedFollower {
   /** It is called from several threads, but for one key from only one. */
   @FunctionalInterface
   public interface PageConsumer {
-    /** Returns when the records are processed. An exception ends the follower. */
-    void processRecords(RecordList records) throws InterruptedException;
+    /** Returns false if some records must be delivered again. An exception ends the follower. */
+    boolean processRecords(RecordList records) throws InterruptedException;
 
     /** Precedes the records of {@code partitions}, which may then have lower versions. */
     default void processRecovery(List<PartitionRange> partitions) {}
@@ -65,16 +66,28 @@ public final class FeedFollower {
     boolean isReached() throws IOException;
   }
 
+  /** As {@link LumenClient#pollChangesAsync}. */
+  @FunctionalInterface
+  public interface PageSource {
+    CompletableFuture<ChangePage> pollChanges(
+        String cursor, PartitionRange partitions, String pattern, int count);
+
+    static PageSource forClient(LumenClient client) {
+      return client::pollChangesAsync;
+    }
+  }
+
   private record Checkpoint(FeedProgress progress, OutputMark mark) {}
 
   /** {@code interval} is the shortest time between the starts of two rounds. */
   public record Settings(String pattern, Duration interval, @Nullable Path cursorFile) {}
 
-  private final List<LumenClient> sources;
+  private final List<PageSource> sources;
   private final Settings settings;
   private final FeedProgress.@Nullable Target target;
   private final AtomicReferenceArray<FeedProgress.Part> parts;
   private final Warnings warnings;
+  private final MonotonicWallClock clock;
   private final PageWindow window = createWindow();
   private @Nullable FeedProgress savedProgress;
 
@@ -83,12 +96,27 @@ public final class FeedFollower {
 
   /** {@code sources} are clients of one cluster, among which the ranges are divided. */
   public FeedFollower(
-      List<LumenClient> sources, Settings settings, FeedProgress start, Warnings warnings) {
+      List<PageSource> sources, Settings settings, FeedProgress start, Warnings warnings) {
+    this(sources, settings, start, warnings, new MonotonicWallClock());
+  }
+
+  FeedFollower(
+      List<PageSource> sources,
+      Settings settings,
+      FeedProgress start,
+      Warnings warnings,
+      MonotonicWallClock clock) {
+    this.clock = clock;
     this.sources = sources;
     this.settings = settings;
     this.warnings = warnings;
     target = start.target();
-    parts = new AtomicReferenceArray<>(start.parts().toArray(FeedProgress.Part[]::new));
+    long nowMillis = clock.getUnixMillis();
+    parts =
+        new AtomicReferenceArray<>(
+            start.parts().stream()
+                .map(part -> part.removeTimesAfter(nowMillis))
+                .toArray(FeedProgress.Part[]::new));
   }
 
   /** Returns the window of a new follower, in records. */
@@ -100,6 +128,16 @@ public final class FeedFollower {
   public FeedProgress getProgress() {
     return new FeedProgress(
         IntStream.range(0, parts.length()).mapToObj(parts::get).toList(), target);
+  }
+
+  /**
+   * Returns the age of the start of the last complete round, which is infinite before the first.
+   */
+  double computeLagSeconds() {
+    long coveredMillis = getProgress().findCoveredMillis();
+    return coveredMillis == 0
+        ? Double.POSITIVE_INFINITY
+        : (clock.getUnixMillis() - coveredMillis) / 1e3;
   }
 
   /** Returns when {@code isEnded} is true, which it checks every second. */
@@ -157,41 +195,48 @@ public final class FeedFollower {
         consumer.processRecovery(e.getPartitions());
         parts.set(index, new FeedProgress.Part(e.getCursor(), 0, parts.get(index).coveredMillis()));
       } catch (LumenException e) {
-        warnings.printRetry("Retrying a page of the feed: " + e.getOutcome());
+        warnings.printRetry("Retrying a page of the feed: " + e.getMessage());
         Thread.sleep(RETRY_DELAY);
       }
     }
   }
 
-  /** The next page is read while the consumer processes one. */
+  /**
+   * The next page is read while the consumer processes one. After an incomplete page, it also reads
+   * the following round, which has the keys that precede the stored cursor.
+   */
   private void followRound(int index, PartitionRange partitions, PageConsumer consumer)
       throws InterruptedException {
     FeedProgress.Part first = parts.get(index);
     long startMillis =
-        first.roundStartMillis() != 0 ? first.roundStartMillis() : System.currentTimeMillis();
+        first.roundStartMillis() != 0 ? first.roundStartMillis() : clock.getUnixMillis();
     CompletableFuture<ChangePage> next = requestPage(first.cursor(), partitions);
-    while (true) {
+    boolean isComplete = true;
+    for (int roundCount = 0; roundCount < (isComplete ? 1 : 2); ) {
       ChangePage page = awaitPage(next);
       if (!page.isRoundEnded()) {
         next = requestPage(page.cursor(), partitions);
       }
-      if (page.records().size() > 0) {
-        consumer.processRecords(page.records());
+      isComplete &= page.records().size() == 0 || consumer.processRecords(page.records());
+      roundCount += page.isRoundEnded() ? 1 : 0;
+      if (isComplete) {
+        parts.set(
+            index,
+            page.isRoundEnded()
+                ? new FeedProgress.Part(page.cursor(), 0, startMillis)
+                : new FeedProgress.Part(page.cursor(), startMillis, first.coveredMillis()));
+      } else if (page.isRoundEnded() && roundCount == 1) {
+        next = requestPage(page.cursor(), partitions);
       }
-      if (page.isRoundEnded()) {
-        parts.set(index, new FeedProgress.Part(page.cursor(), 0, startMillis));
-        return;
-      }
-      parts.set(index, new FeedProgress.Part(page.cursor(), startMillis, first.coveredMillis()));
     }
   }
 
   private CompletableFuture<ChangePage> requestPage(String cursor, PartitionRange partitions) {
-    LumenClient source = sources.get(partitions.first() / partitions.getSize() % sources.size());
+    PageSource source = sources.get(partitions.first() / partitions.getSize() % sources.size());
     int count = window.getPageSize(parts.length(), ChangeRequest.MAX_COUNT);
     long startNanos = System.nanoTime();
     return source
-        .pollChangesAsync(cursor, partitions, settings.pattern(), count)
+        .pollChanges(cursor, partitions, settings.pattern(), count)
         .whenComplete(
             (page, _) ->
                 window.recordPage(

@@ -34,6 +34,14 @@ public record FeedProgress(List<Part> parts, @Nullable Target target) {
    */
   public record Part(String cursor, long roundStartMillis, long coveredMillis) {
     static final Part FIRST = new Part(ChangePage.FIRST_CURSOR, 0, 0);
+
+    /** A clock that has since been set back gave such times. A round of unknown age is old. */
+    Part removeTimesAfter(long nowMillis) {
+      return new Part(
+          cursor,
+          roundStartMillis > nowMillis ? 1 : roundStartMillis,
+          coveredMillis > nowMillis ? 0 : coveredMillis);
+    }
   }
 
   /**

@@ -63,7 +63,12 @@ public final class Mirror {
         throw new IllegalArgumentException(
             cursorFile + " belongs to another target; name a new file to copy everything");
       }
-      var current = new FeedFollower(sources, settings, progress, warnings);
+      var current =
+          new FeedFollower(
+              sources.stream().map(FeedFollower.PageSource::forClient).toList(),
+              settings,
+              progress,
+              warnings);
       follower = current;
       current.followFeed(
           new MirrorWriter(
@@ -106,14 +111,11 @@ public final class Mirror {
   /** Callable from any thread. */
   public List<Metric> collectMetrics() {
     FeedFollower current = follower;
-    long coveredMillis = current == null ? 0 : current.getProgress().findCoveredMillis();
     return List.of(
         Metric.createGauge(
             "lumen_mirror_lag_seconds",
             "Age of the start of the last complete round; infinite before the first",
-            coveredMillis == 0
-                ? Double.POSITIVE_INFINITY
-                : (System.currentTimeMillis() - coveredMillis) / 1e3),
+            current == null ? Double.POSITIVE_INFINITY : current.computeLagSeconds()),
         Metric.createCounter(
             "lumen_mirror_records", "Records merged into the target", recordCount.doubleValue()),
         Metric.createCounter(

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 /**
  * Merges pages of the feed into another cluster, with their versions and times. Thread-safe.
  *
- * <p>Invariant: it returns only when the target holds each version or a higher one, or another
+ * <p>Invariant: it returns true only when the target holds each version or a higher one, or another
  * value of that version. It reports and skips a conflict of the source.
  */
 public final class MirrorWriter implements FeedFollower.PageConsumer {
@@ -52,7 +52,7 @@ public final class MirrorWriter implements FeedFollower.PageConsumer {
   }
 
   @Override
-  public void processRecords(RecordList records) throws InterruptedException {
+  public boolean processRecords(RecordList records) throws InterruptedException {
     for (int index = 0; index < records.size(); index++) {
       if (records.isConflict(index)) {
         conflictCount.increment();
@@ -67,26 +67,56 @@ public final class MirrorWriter implements FeedFollower.PageConsumer {
         IntStream.range(0, records.size()).filter(it -> !records.isConflict(it)).toArray();
     RecordList remaining =
         indexes.length == records.size() ? records : records.copyRecords(indexes);
-    while (true) {
-      try {
-        remaining = writeRecords(remaining);
-      } catch (LumenException | IllegalArgumentException e) {
-        // The latter is a time or a generation that is ahead of this clock.
-        warnings.printRetry("Retrying writes to the target: " + e.getMessage());
+    for (boolean isRetry = false; remaining.size() > 0; isRetry = true) {
+      var attempt = new Attempt();
+      tryWriteRecords(remaining, attempt);
+      if (attempt.failed.size() == 0) {
+        return true;
+      } else if (isRetry && attempt.refusedCount == remaining.size()) {
+        return false;
       }
-      if (remaining.size() == 0) {
-        return;
-      }
+      remaining = attempt.failed;
       Thread.sleep(RETRY_DELAY);
+    }
+    return true;
+  }
+
+  /** The records to write again, and how many of them a reachable target has refused. */
+  private static final class Attempt {
+    final RecordList failed = new RecordList(0, 0);
+    int refusedCount;
+
+    void addFailure(RecordList records, int index, boolean isRefused) {
+      failed.addRecord(records.getBuffer(), records.getOffset(index));
+      refusedCount += isRefused ? 1 : 0;
     }
   }
 
-  /** Returns the records to write again. */
-  private RecordList writeRecords(RecordList records) {
+  private void tryWriteRecords(RecordList records, Attempt attempt) {
+    try {
+      writeRecords(records, attempt);
+    } catch (LumenException e) {
+      warnings.printRetry("Retrying writes to the target: " + e.getMessage());
+      IntStream.range(0, records.size()).forEach(it -> attempt.addFailure(records, it, false));
+    } catch (IllegalArgumentException e) {
+      // One time or generation that is ahead of the target's clock rejects the whole call.
+      int size = records.size();
+      if (size == 1) {
+        warnings.printRetry(
+            "Retrying %s: %s".formatted(describeRecord(records, 0), e.getMessage()));
+        attempt.addFailure(records, 0, true);
+      } else {
+        tryWriteRecords(records.copyRecords(IntStream.range(0, size / 2).toArray()), attempt);
+        tryWriteRecords(records.copyRecords(IntStream.range(size / 2, size).toArray()), attempt);
+      }
+    }
+  }
+
+  private void writeRecords(RecordList records, Attempt attempt) {
     checkOrder(records, index -> Generations.isCount(records.getGeneration(index)));
     List<Outcome> outcomes = targetWriter.apply(records);
     checkOrder(records, index -> outcomes.get(index) == Outcome.STALE_GENERATION);
-    var failed = new RecordList(0, 0);
+    int firstFailure = attempt.failed.size();
     for (int index = 0; index < records.size(); index++) {
       switch (outcomes.get(index)) {
         case SAVED, SUPERSEDED, STALE_GENERATION -> {}
@@ -96,15 +126,17 @@ public final class MirrorWriter implements FeedFollower.PageConsumer {
               "CONFLICT: the target keeps another value: " + describeRecord(records, index));
         }
         case UNAVAILABLE, OVERLOADED, TIMEOUT -> {
-          if (failed.size() == 0) {
-            warnings.printRetry("Retrying writes to the target: " + outcomes.get(index));
+          Outcome outcome = outcomes.get(index);
+          if (attempt.failed.size() == firstFailure) {
+            warnings.printRetry(
+                "Retrying writes to the target: %s %s; its 'lumen status' names full or failed nodes"
+                    .formatted(outcome, outcome.getDescription()));
           }
-          failed.addRecord(records.getBuffer(), records.getOffset(index));
+          attempt.addFailure(records, index, outcome == Outcome.OVERLOADED);
         }
       }
     }
-    recordCount.add(records.size() - failed.size());
-    return failed;
+    recordCount.add(records.size() - (attempt.failed.size() - firstFailure));
   }
 
   /** Generations 1 to 31 count one cluster's resets, so they order no versions of two clusters. */

@@ -12,7 +12,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorWriterTest {
   @Test
@@ -35,6 +39,41 @@ class MirrorWriterTest {
         .processRecords(records);
 
     assertThat(messages).filteredOn(it -> it.startsWith("CONFLICT")).hasSize(records.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(60)
+  void returnsAfterStoringAllButARefusedRecord(boolean rejectsWholeCall)
+      throws InterruptedException {
+    var records = new RecordList();
+    for (int index = 0; index < 10; index++) {
+      records.add(("meter-" + index).getBytes(UTF_8), index, new byte[1]);
+    }
+    var recordCount = new LongAdder();
+
+    boolean isComplete =
+        new MirrorWriter(
+                page -> {
+                  List<Outcome> outcomes =
+                      IntStream.range(0, page.size())
+                          .mapToObj(
+                              it -> page.getSequence(it) == 3 ? Outcome.OVERLOADED : Outcome.SAVED)
+                          .toList();
+                  if (rejectsWholeCall && outcomes.contains(Outcome.OVERLOADED)) {
+                    throw new IllegalArgumentException("time is ahead");
+                  }
+                  return outcomes;
+                },
+                UnaryOperator.identity(),
+                true,
+                new Warnings(_ -> {}),
+                recordCount,
+                new LongAdder())
+            .processRecords(records);
+
+    assertThat(isComplete).isFalse();
+    assertThat(recordCount.sum()).isEqualTo(9);
   }
 
   @Test

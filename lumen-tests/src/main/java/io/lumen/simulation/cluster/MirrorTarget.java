@@ -67,7 +67,10 @@ final class MirrorTarget {
             TimeUnit.SECONDS.toNanos(10));
     client.thread().getProcess().setClockOffsetMillis(offsetMillis);
     try {
-      writer.processRecords(records);
+      boolean isComplete;
+      do {
+        isComplete = writer.processRecords(records);
+      } while (!isComplete);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("Interrupted while merging a page", e);

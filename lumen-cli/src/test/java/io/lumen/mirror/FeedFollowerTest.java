@@ -1,0 +1,104 @@
+package io.lumen.mirror;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lumen.client.ChangePage;
+import io.lumen.client.LumenException;
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
+import io.lumen.ring.PartitionRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class FeedFollowerTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private long unixMillis = 100 * HOUR_MILLIS;
+  private long nanos;
+
+  /** The first range has rounds of three pages, whose record's sequence is their cursor. */
+  private static CompletableFuture<ChangePage> pollChanges(
+      String cursor, PartitionRange partitions, String pattern, int count) {
+    if (partitions.first() > 0) {
+      return new CompletableFuture<>();
+    }
+    int number = Integer.parseInt(cursor);
+    return CompletableFuture.completedFuture(
+        new ChangePage(
+            new RecordList().add("meter".getBytes(UTF_8), number, new byte[1]),
+            String.valueOf(number + 1),
+            number % 3 == 2));
+  }
+
+  @Test
+  void readsPastAnIncompletePageButKeepsItsCursor() {
+    FeedFollower follower = createFollower(FeedProgress.createFirst(null));
+    List<Long> pageNumbers = new ArrayList<>();
+
+    assertThatThrownBy(
+            () ->
+                follower.followFeed(
+                    records -> {
+                      if (pageNumbers.size() == 8) {
+                        throw new IllegalStateException("end of the test");
+                      }
+                      pageNumbers.add(records.getSequence(0));
+                      return records.getSequence(0) != 1;
+                    },
+                    () -> false))
+        .hasRootCauseMessage("end of the test");
+
+    assertThat(pageNumbers).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 1L, 2L);
+    assertThat(follower.getProgress().parts().getFirst().cursor()).isEqualTo("1");
+    assertThat(follower.getProgress().parts().getFirst().coveredMillis()).isZero();
+  }
+
+  @Test
+  void retryNamesItsCause() {
+    var follower =
+        new FeedFollower(
+            List.of(
+                (_, _, _, _) ->
+                    CompletableFuture.failedFuture(new LumenException(Outcome.TIMEOUT))),
+            new FeedFollower.Settings("*", Duration.ZERO, null),
+            FeedProgress.createFirst(null),
+            new Warnings(
+                message -> {
+                  throw new IllegalStateException(message);
+                }));
+
+    assertThatThrownBy(() -> follower.followFeed(_ -> true, () -> false))
+        .hasMessageContaining("no quorum");
+  }
+
+  @Test
+  void backwardClockStepDoesNotReduceTheLag() {
+    var progress =
+        new FeedProgress(
+            Collections.nCopies(FeedProgress.PART_COUNT, new FeedProgress.Part("0", 0, unixMillis)),
+            null);
+    FeedFollower follower = createFollower(progress);
+
+    nanos += TimeUnit.SECONDS.toNanos(15);
+    unixMillis -= HOUR_MILLIS;
+
+    assertThat(follower.computeLagSeconds()).isEqualTo(15);
+    assertThat(createFollower(progress).computeLagSeconds()).as("after a restart").isInfinite();
+  }
+
+  private FeedFollower createFollower(FeedProgress progress) {
+    return new FeedFollower(
+        List.of(FeedFollowerTest::pollChanges),
+        new FeedFollower.Settings("*", Duration.ZERO, null),
+        progress,
+        new Warnings(_ -> {}),
+        new MonotonicWallClock(() -> unixMillis, () -> nanos));
+  }
+}
