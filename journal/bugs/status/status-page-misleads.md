@@ -1,6 +1,6 @@
 # Six faults of the status page
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent tester (a model).
 
@@ -11,4 +11,8 @@ Status: open.
 - A resumed node is `BUSY` for 5 s, while the history says `ALIVE`.
 - A replaced disk's node is at once `DOWN`, joining, lost and copying.
 
-**Test.** None: they were seen in a browser, and no test was written.
+**Fix.** A copied table counts as 99%, and the notice names the phase. A closing shows its bar only for an unfinished share, and names the nodes that do not vote.
+A failed cut-off turns the headline red, `RingEvents` names each change of a cut-off, and times name their zone. Two disks of one name are labelled.
+The report of a pause replaced the only `BUSY` event, which also stood for the lag that followed; that lag now has its own.
+
+**Test.** Two cases of `LargeStatusPageIT` in Chromium, on synthetic responses; `RingEventsTest`; `PauseHistoryTest.historyEndsWithTheStateOfANodeThatLagsAfterAPause`.

@@ -38,7 +38,7 @@ final class EventLog {
       boolean isSilence,
       String text) {}
 
-  private record Condition(NodeState state, List<Problem> problems) {}
+  private record Condition(NodeState state, boolean isPaused, List<Problem> problems) {}
 
   private record PauseCount(long runId, int value) {}
 
@@ -72,7 +72,9 @@ final class EventLog {
       if (node.hasAddress() || node.state() == NodeState.DOWN) {
         Condition previous = conditionsByDiskId.get(node.diskId());
         recordNodeChanges(health, node, previous != null ? previous : findInitialCondition(node));
-        conditions.put(node.diskId(), new Condition(health.getState(node), node.problems()));
+        conditions.put(
+            node.diskId(),
+            new Condition(health.getState(node), isPaused(health, node), node.problems()));
       }
     }
     conditionsByDiskId = conditions;
@@ -83,16 +85,22 @@ final class EventLog {
     for (Event event : events.reversed()) {
       NodeState state = event.state();
       if (state != null && node.name().equals(event.nodeName())) {
-        return new Condition(state, List.of());
+        return new Condition(state, false, List.of());
       }
     }
-    return new Condition(NodeState.ALIVE, List.of());
+    return new Condition(NodeState.ALIVE, false, List.of());
+  }
+
+  private static boolean isPaused(ClusterHealth health, NodeInfo node) {
+    return health.getState(node) == NodeState.BUSY
+        && (node.state() != NodeState.BUSY || node.isSilent());
   }
 
   private void recordNodeChanges(ClusterHealth health, NodeInfo node, Condition previous) {
     String name = node.name();
     NodeState state = health.getState(node);
-    if (state != previous.state()) {
+    // The report of a pause replaces its event, so a lag that follows needs its own.
+    if (state != previous.state() || (previous.isPaused() && !isPaused(health, node))) {
       String text = "%s is %s: %s".formatted(name, state, health.describeEvidence(node));
       appendEvent(
           createStateEvent(

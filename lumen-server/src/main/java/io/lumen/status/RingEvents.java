@@ -1,5 +1,7 @@
 package io.lumen.status;
 
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.CutoffList;
 import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
@@ -7,6 +9,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Describes in words what an epoch has changed. */
@@ -29,6 +32,7 @@ final class RingEvents {
     addMaintenanceChanges(oldRing, newRing, nowUnixMillis, changes);
     if (oldRing != null) {
       addMetadataChanges(oldRing, newRing, changes);
+      addCutoffChanges(oldRing.getCutoffs(), newRing.getCutoffs(), changes);
     }
     if (changes.isEmpty()) {
       changes.add("the ring has %d members".formatted(newRing.getMembers().size()));
@@ -67,6 +71,32 @@ final class RingEvents {
         changes.add(absent.name() + " became DOWN before it joined");
       }
     }
+  }
+
+  private static void addCutoffChanges(CutoffList before, CutoffList after, List<String> changes) {
+    if (!Objects.equals(before.schedule(), after.schedule())) {
+      changes.add("the daily cut-offs were " + (after.schedule() == null ? "ended" : "scheduled"));
+    }
+    for (Cutoff cutoff : after.cutoffs()) {
+      Cutoff old = before.findCutoff(cutoff.time());
+      if (old == null || old.storedState() != cutoff.storedState()) {
+        changes.add(
+            describeCutoff(cutoff)
+                + switch (cutoff.storedState()) {
+                  case SCHEDULED, OPEN -> " was listed";
+                  case CLOSING -> " is closing";
+                  case CLOSED -> " was closed";
+                  case FAILED -> " has failed: " + cutoff.failure();
+                });
+      }
+    }
+    before.cutoffs().stream()
+        .filter(old -> after.findCutoff(old.time()) == null)
+        .forEach(old -> changes.add(describeCutoff(old) + " was dropped"));
+  }
+
+  private static String describeCutoff(Cutoff cutoff) {
+    return "the cut-off at " + Instant.ofEpochSecond(cutoff.time());
   }
 
   /** {@code oldRing} is the joint epoch, or an earlier one if that was too brief to be seen. */

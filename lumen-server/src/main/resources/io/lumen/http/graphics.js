@@ -9,7 +9,7 @@ const MAX_PLOTTED_PHI = 12;
 const MAX_SAMPLE_INTERVAL_MILLIS = 2000;
 const compactNumber = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 3 });
 const TIME_FIELDS =
-  { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23' };
+  { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23', timeZoneName: 'short' };
 const timeFormat = new Intl.DateTimeFormat('en', TIME_FIELDS);
 const timeWithYearFormat = new Intl.DateTimeFormat('en', { ...TIME_FIELDS, year: 'numeric' });
 

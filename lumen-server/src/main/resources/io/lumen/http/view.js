@@ -66,12 +66,13 @@ function selectColor(node, impairedDiskIds) {
 }
 
 /** Returns the worst state of any key, as a text and the class of its color. */
-function describeKeys({ epoch, partitions, full_partitions: fullCount, cluster }) {
+function describeKeys({ epoch, partitions, full_partitions: fullCount, cluster, cutoffs }) {
   const formatShare = (count) => `${Number((100 * count / PARTITION_COUNT).toPrecision(3))}% of the keys`;
   if (epoch === 0) return ['No ring yet', 'BUSY'];
   if (partitions.unavailable > 0) return [`${formatShare(partitions.unavailable)} are unavailable`, 'DOWN'];
   if (fullCount > 0) return [`${formatShare(fullCount)} are on full nodes, which refuse new keys`, 'DOWN'];
   if (cluster.failed_writes_per_second + cluster.failed_reads_per_second > 0) return ['Requests are failing', 'DOWN'];
+  if (cutoffs?.some((cutoff) => cutoff.state === 'failed')) return ['All keys are available; a billing cut-off has failed', 'DOWN'];
   if (partitions.degraded > 0) return [`All keys are available; ${formatShare(partitions.degraded)} are degraded`, 'BUSY'];
   return ['All keys have three healthy homes', 'ALIVE'];
 }
@@ -122,12 +123,12 @@ function createTile(node, isCompact, filter) {
   const label = [node.state, describeRole(node) || (isNotReady(node) ? 'not ready' : '')].filter(Boolean).join(', ');
   const attributes = {
     class: `tile ${node.color}`,
-    title: `${node.name}: ${node.state}; ${describeNode(node)}`,
-    'aria-label': `${node.name}: ${label}`,
+    title: `${node.label}: ${node.state}; ${describeNode(node)}`,
+    'aria-label': `${node.label}: ${label}`,
     'aria-pressed': node.name === filter,
     'data-name': node.name,
   };
-  if (!isCompact) return createElement('button', attributes, createElement('span', {}, node.name), createElement('span', {}, label));
+  if (!isCompact) return createElement('button', attributes, createElement('span', {}, node.label), createElement('span', {}, label));
   if (node.color === 'ALIVE') return createElement('button', attributes);
   return createElement('button', attributes, node.state === 'ALIVE' ? '!' : node.state[0]);
 }
@@ -158,7 +159,7 @@ function createRow(node, stateEvents, timeWindow) {
   const createCell = (label, text) => createElement('td', { 'data-label': label }, text ?? '');
   const hasUsage = node.memory_bytes != null;
   return createElement('tr', {},
-    createElement('td', { title: `${node.name}, disk ${node.disk_id}` }, node.name),
+    createElement('td', { title: `${node.name}, disk ${node.disk_id}` }, node.label),
     createElement('td', {}, createBadge(node.color, node.state)),
     createElement('td', {}, node.rack),
     createElement('td', { class: 'muted' }, node.address ?? ''),
@@ -203,12 +204,23 @@ function filterNodes(nodes, filter) {
   return filter === '' ? nodes : nodes.filter((node) => createSearchText(node).includes(filter.toLowerCase()));
 }
 
-export function renderPage(status, ring, samples, filter, showsAllNodes) {
+/** Adds each node's label: its name, and which disk it is if the name has two. */
+function labelNodes(nodes) {
+  const nodesByName = Map.groupBy(nodes, (node) => node.name);
+  return nodes.map((node) => {
+    const isNew = node.in_ring ? node.transition === 'JOINING' : node.state !== 'DOWN';
+    const disk = nodesByName.get(node.name).length === 1 ? '' : ` (${isNew ? 'new' : 'old'} disk)`;
+    return { ...node, label: node.name + disk };
+  });
+}
+
+export function renderPage(response, ring, samples, filter, showsAllNodes) {
+  const status = { ...response, nodes: labelNodes(response.nodes) };
   const names = new Set(status.nodes.map((node) => node.name));
   const formerNodes = status.former_nodes.filter((node) => !names.has(node.name));
   const impairedSets = findImpairedSets(status, ring);
   const impairedDiskIds = new Set([...impairedSets].flatMap((set) => set.homes));
-  const nodes = [...status.nodes, ...formerNodes.map((node) => ({ ...node, state: node.reason }))]
+  const nodes = [...status.nodes, ...formerNodes.map((node) => ({ ...node, state: node.reason, label: node.name }))]
     .map((node) => ({ ...node, color: selectColor(node, impairedDiskIds), serving: node.disk_id === status.disk_id }));
   const nodesByDiskId = new Map(nodes.map((node) => [node.disk_id, node]));
   const matchingNodes = filterNodes(nodes, filter);

@@ -3,6 +3,8 @@ package io.lumen.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.allocation.RingChanges;
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.CutoffList;
 import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
@@ -42,6 +44,22 @@ class RingEventsTest {
         .isEqualTo("Epoch 2: the feature level is now 4");
     assertThat(RingEvents.describeEpoch(ring, withJoiner, 0))
         .isEqualTo("Epoch 2: new became DOWN before it joined");
+  }
+
+  @Test
+  void namesTheListingFailureAndDropOfACutoff() {
+    Cutoff open = Cutoff.createOpen(60, 120, 2, false);
+    Ring listed = setCutoffs(ring, open);
+    Ring failed = setCutoffs(listed, open.markFailed("no memory", List.of()));
+
+    assertThat(RingEvents.describeEpoch(ring, listed, 0))
+        .isEqualTo("Epoch 2: the cut-off at 1970-01-01T00:01:00Z was listed");
+    assertThat(RingEvents.describeEpoch(listed, failed, 0)).endsWith("has failed: no memory");
+    assertThat(RingEvents.describeEpoch(failed, setCutoffs(failed), 0)).endsWith("was dropped");
+  }
+
+  private static Ring setCutoffs(Ring parent, Cutoff... cutoffs) {
+    return RingChanges.setCutoffs(parent, new CutoffList(List.of(cutoffs), null, 0));
   }
 
   private static Ring setMaintenance(Ring parent, String name, long endUnixMillis) {

@@ -149,6 +149,13 @@ class LargeStatusPageIT {
 
   @Test
   void showsTheProgressOfARingChangeBeforeAnyCopyIsComplete() {
+    beginRingChange();
+
+    assertThat(BROWSER.getText("#notices"))
+        .contains("0 of 1 new homes have their copy; 75% done, about 10 min left.");
+  }
+
+  private void beginRingChange() {
     ringEditor =
         json -> {
           ObjectNode set = json.withArrayProperty("replica_sets").addObject();
@@ -161,9 +168,54 @@ class LargeStatusPageIT {
         status -> status.put("epoch", 2).put("ring_kind", "JOINT").put("moving_partitions", 10);
 
     BROWSER.waitForText("#notices", "Ring change");
+  }
+
+  @Test
+  void keepsTheProgressWhileANewDiskCopiesCutoffs() {
+    beginRingChange();
+    statusEditor =
+        statusEditor.andThen(
+            status -> {
+              status
+                  .withObject("/nodes/20")
+                  .put("transition", "JOINING")
+                  .put("pending_partitions", 0)
+                  .putNull("remaining_seconds")
+                  .put("activity", "copying the records of cut-offs");
+              status.withObject("/nodes/500").put("name", "node-20").put("transition", "LOST");
+            });
+
+    BROWSER.waitForText("#notices", "99% done");
 
     assertThat(BROWSER.getText("#notices"))
-        .contains("0 of 1 new homes have their copy; 75% done, about 10 min left.");
+        .contains(
+            "node-20 (new disk) has the table, and is copying the records of cut-offs.",
+            "node-20 (old disk) lost");
+  }
+
+  @Test
+  void showsWhatAClosingAwaitsAndMarksAFailedCutoff() {
+    statusEditor = status -> putCutoff(status, "closing");
+    BROWSER.waitForText("#notices", "It has its share, and waits for the other nodes. Not voting:");
+    assertThat(BROWSER.getText("#notices")).doesNotContain("100% done");
+
+    statusEditor = status -> putCutoff(status, "failed");
+    BROWSER.waitForText("#headline.DOWN", "a billing cut-off has failed");
+    assertThat(BROWSER.getText("#notices .badge.DOWN")).isEqualTo("failed");
+    assertThat(BROWSER.getText("#history")).containsPattern("\\d\\d:\\d\\d:\\d\\d [A-Z]{3}");
+  }
+
+  private static void putCutoff(ObjectNode status, String state) {
+    status
+        .putArray("cutoffs")
+        .addObject()
+        .put("time", NOW_MILLIS / 1000)
+        .put("close_time", NOW_MILLIS / 1000)
+        .put("state", state)
+        .put("record_count", 0)
+        .put("failure", "no memory")
+        .put("memory_bytes", 0)
+        .put("result_fraction", 1);
   }
 
   @Test

@@ -76,6 +76,30 @@ class PauseHistoryTest {
         .endsWith("after 3 earlier pauses");
   }
 
+  @Test
+  void historyEndsWithTheStateOfANodeThatLagsAfterAPause() {
+    var monitored = new MonitoredCluster(3, 100);
+    SimulatedNode paused = monitored.nodes.getFirst();
+    SimulatedNode source = monitored.nodes.getLast();
+    paused.getProcess().pause();
+    paused.getGateway().thread().pause();
+    monitored.runSeconds(3);
+    monitored.fetchStatus(source);
+    paused.getProcess().resume();
+    paused.getGateway().thread().pause();
+    monitored.runSeconds(2);
+    monitored.fetchStatus(source);
+    paused.getGateway().thread().resume();
+
+    for (int second = 0; second < 8; second++) {
+      JsonNode status = monitored.fetchStatus(source);
+      assertThat(listStateEvents(status, paused).getLast().path("new_state"))
+          .as("second %d: %s", second, status.path("events"))
+          .isEqualTo(MonitoredCluster.findNode(status, paused).path("state"));
+      monitored.runSeconds(1);
+    }
+  }
+
   private static void pauseNodes(
       MonitoredCluster monitored, List<SimulatedNode> nodes, int seconds) {
     nodes.forEach(node -> node.getProcess().pause());
