@@ -1,9 +1,11 @@
 # Two errors do not name their cause
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent tester (a model). A seed with the RESP port gives "Invalid frame". Without a quorum, `watch` and `mirror` print only `TIMEOUT`.
 
-**Cause, by reading.** `Frame` reads `-ERR` as a length, and `FeedFollower` prints only the outcome.
+**Cause.** `Frame` reads `-ERR` as a length, and `FeedFollower` prints only the outcome.
 
-**Test.** `lumen-tests/open-bugs/errors-omit-their-cause.py`, expected to fail.
+**Fix.** The HTTP port hands a peer's frame to RESP, whose `-ERR` `Frame` names. `FeedFollower` prints the exception's message.
+
+**Test.** `FrameTest.namesThePortIfTheReplyIsARespError`, `ProtocolDetectorTest` and `FeedFollowerTest.retryNamesItsCause`. The script that showed it on processes passes.

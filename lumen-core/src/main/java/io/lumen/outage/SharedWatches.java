@@ -70,6 +70,7 @@ public final class SharedWatches {
     final List<Viewer> viewers = new ArrayList<>();
 
     long refreshCount;
+    boolean isRefreshing = true;
 
     Watch(ByteBuffer key, SilentSet set) {
       this.key = key;
@@ -79,18 +80,20 @@ public final class SharedWatches {
     /** After a failure, {@link #nextRefresh} stays failed, and ends every viewer. */
     @SuppressWarnings("FutureReturnValueIgnored") // nextRefresh carries the result.
     void refreshSet() {
-      if (viewers.isEmpty()) {
-        watchesByFilter.remove(key);
+      isRefreshing = false;
+      if (endIfUnused()) {
         return;
       }
+      isRefreshing = true;
       Scheduler scheduler = router.getEnvironment().scheduler();
       long nextNanos = scheduler.getNanos() + SilentSet.REFRESH_INTERVAL.toNanos();
       set.refresh(router)
           .whenComplete(
               (unused, failure) -> {
                 CompletableFuture<Void> refresh = nextRefresh;
+                isRefreshing = false;
                 if (failure != null) {
-                  watchesByFilter.remove(key);
+                  watchesByFilter.remove(key, this);
                   refresh.completeExceptionally(failure);
                   return;
                 }
@@ -98,8 +101,19 @@ public final class SharedWatches {
                 endSlowViewers();
                 nextRefresh = new CompletableFuture<>();
                 scheduler.schedule(Math.max(0, nextNanos - scheduler.getNanos()), this::refreshSet);
+                endIfUnused();
                 refresh.complete(null);
               });
+    }
+
+    /** Frees the filter and its memory, unless a viewer or a refresh uses them. */
+    boolean endIfUnused() {
+      if (isRefreshing || !viewers.isEmpty()) {
+        return false;
+      }
+      watchesByFilter.remove(key, this);
+      set.clear();
+      return true;
     }
 
     private void endSlowViewers() {
@@ -179,6 +193,7 @@ public final class SharedWatches {
     public void close() {
       dropPosition();
       viewerCount--;
+      watch.endIfUnused();
     }
   }
 }

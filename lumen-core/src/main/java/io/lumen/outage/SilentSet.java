@@ -54,7 +54,14 @@ public final class SilentSet {
   public SilentSet(SilenceFilter filter, long maxBytes) {
     query = new SilentQuery(filter, 0);
     this.maxBytes = maxBytes;
+    clear();
+  }
+
+  /** Makes every partition unknown. No refresh may be running. */
+  void clear() {
     Arrays.fill(snapshots, Snapshot.EMPTY);
+    knownPartitions.clear();
+    byteCount = 0;
   }
 
   /** One refresh runs at a time. A range without a quorum becomes unknown, and does not fail it. */

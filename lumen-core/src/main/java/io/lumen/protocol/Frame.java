@@ -43,6 +43,10 @@ public record Frame(
     int allowance,
     ByteBuffer body) {
   public static final int HEADER_BYTES = 32;
+
+  /** The bytes "-ERR" as a length. */
+  private static final int RESP_ERROR_PREFIX = 0x5252452D;
+
   public static final int MAX_BODY_BYTES = 4 << 20;
   public static final ByteBuffer EMPTY_BODY = ByteBuffer.allocate(0).order(ByteOrder.LITTLE_ENDIAN);
 
@@ -139,7 +143,9 @@ public record Frame(
     int bodyLength = buffer.getInt(offset);
     if (bodyLength < 0 || bodyLength > maxBodyBytes) {
       throw new ProtocolException(
-          "Invalid frame: bodyLength=%d, limit=%d".formatted(bodyLength, maxBodyBytes));
+          bodyLength == RESP_ERROR_PREFIX
+              ? "this is a RESP or HTTP port; use the peer port, by default 7400"
+              : "Invalid frame: bodyLength=%d, limit=%d".formatted(bodyLength, maxBodyBytes));
     }
     return HEADER_BYTES + bodyLength;
   }

@@ -79,7 +79,13 @@ public final class RecordLifeCycle {
   /** Throws {@link IllegalArgumentException} if a record is too far ahead of {@code unixMillis}. */
   public static void checkClock(RecordList records, long unixMillis) {
     for (int index = 0; index < records.size(); index++) {
-      checkClock(records.getGeneration(index), records.getWriterTime(index), unixMillis);
+      try {
+        checkClock(records.getGeneration(index), records.getWriterTime(index), unixMillis);
+      } catch (IllegalArgumentException e) {
+        throw records.size() == 1
+            ? e
+            : new IllegalArgumentException("records[%d]: %s".formatted(index, e.getMessage()), e);
+      }
     }
   }
 

@@ -1,18 +1,28 @@
 package io.lumen.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FrameTest {
+  @Test
+  void namesThePortIfTheReplyIsARespError() {
+    ByteBuffer reply = ByteBuffer.wrap("-ERR".getBytes(UTF_8)).order(ByteOrder.LITTLE_ENDIAN);
+
+    assertThatThrownBy(() -> Frame.readSize(reply, 0, 100)).hasMessageContaining("peer port");
+  }
+
   @Property(seed = "1", tries = 300)
   void roundTripsAtAnyOffset(
       @ForAll FrameType type, @ForAll Status status, @ForAll long seed, @ForAll byte[] body) {

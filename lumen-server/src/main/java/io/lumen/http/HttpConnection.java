@@ -194,7 +194,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         !hasInput() && !input.isShutDown() && (state == State.RESPONDING || account.requestRead());
     account.setAwaitingInput(isReading);
     account.setReading(isReading);
-    if (input.isShutDown() && state != State.RESPONDING) {
+    if (input.isShutDown() && (state != State.RESPONDING || isStreaming)) {
       channel.close();
     }
   }
@@ -269,7 +269,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     deadlineNanos += content.content().readableBytes() * NANOS_PER_BODY_BYTE;
     current.body().append(content.content(), account.mayPreallocate());
     bodyCapacity = current.body().getCapacity();
-    if (content instanceof LastHttpContent) {
+    if (content instanceof LastHttpContent last) {
+      RequestHeads.checkTrailers(last.trailingHeaders());
       HttpRequest head = current.head();
       var request =
           new Route.Request(head, current.path(), current.body().getBytes(), account, admission);
@@ -295,6 +296,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       releaseRequest();
       new StreamSender(channel, body, new StreamOwner(body.getRequest()))
           .start(message, format.hasBody());
+      processInput();
       return;
     }
     boolean isKeepAlive = format.isKeepAlive() && !isStopping;

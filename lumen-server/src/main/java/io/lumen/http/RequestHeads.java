@@ -2,11 +2,13 @@ package io.lumen.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -72,6 +74,17 @@ final class RequestHeads {
         HttpHeaderNames.TRANSFER_ENCODING,
         HttpHeaderValues.CHUNKED,
         HttpResponseStatus.NOT_IMPLEMENTED);
+  }
+
+  /** Throws {@link HttpException} for a trailer that would have had an effect as a header. */
+  static void checkTrailers(HttpHeaders trailers) {
+    for (Map.Entry<String, String> trailer : trailers) {
+      if (Route.isLumenHeader(trailer.getKey())) {
+        throw new HttpException(
+            HttpResponseStatus.BAD_REQUEST,
+            "%s must be a header, but is a trailer".formatted(trailer.getKey()));
+      }
+    }
   }
 
   private static void checkHeader(

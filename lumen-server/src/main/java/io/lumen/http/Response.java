@@ -61,6 +61,7 @@ final class Response {
   static Response createStream(CharSequence contentType, StreamedBody body) {
     var response = new Response(HttpResponseStatus.OK, contentType, Unpooled.EMPTY_BUFFER);
     response.message.headers().remove(HttpHeaderNames.CONTENT_LENGTH);
+    response.message.headers().set("X-Accel-Buffering", "no"); // nginx would await a full buffer.
     response.streamedBody = body;
     return response;
   }

@@ -26,7 +26,7 @@ record Route(
     List<AsciiString> headerNames,
     Function<Request, CompletableFuture<Response>> handler) {
   static final String KEY_PARAMETER = "{key}";
-  private static final String HEADER_PREFIX = "Lumen-";
+  private static final String HEADER_PREFIX = "Lumen";
 
   /** A client may send these with every request, and they cannot change what a read means. */
   private static final List<AsciiString> VERSION_HEADERS =
@@ -73,11 +73,19 @@ record Route(
   }
 
   private void checkHeaderName(CharSequence name) {
-    if (AsciiString.regionMatchesAscii(name, true, 0, HEADER_PREFIX, 0, HEADER_PREFIX.length())
+    if (isLumenHeader(name)
         && headerNames.stream().noneMatch(it -> it.contentEqualsIgnoreCase(name))) {
       throw new IllegalArgumentException(
           "the header %s is %s".formatted(name, describeHeader(name.toString())));
     }
+  }
+
+  /** Includes a name with an underscore, whose sender expects the same effect. */
+  static boolean isLumenHeader(CharSequence name) {
+    int length = HEADER_PREFIX.length();
+    return name.length() > length
+        && AsciiString.regionMatchesAscii(name, true, 0, HEADER_PREFIX, 0, length)
+        && (name.charAt(length) == '-' || name.charAt(length) == '_');
   }
 
   private static String describeHeader(String name) {

@@ -108,31 +108,39 @@ final class CommandPipeline {
     scratch.generations.clear();
     scratch.sequences.clear();
     scratch.writerTimes.clear();
-    if (command.isWrite()) {
-      VersionParser parser = scratch.versionParser;
-      for (int index = 1;
-          index < arguments.getCount();
-          index += command.layout.argumentsPerRecord) {
-        if (command == Command.METER_RESET) {
-          parser.parseResetArgument(arguments, index);
-        } else {
-          parser.parseArgument(arguments, index);
-        }
-        long time =
-            command.layout == Command.Layout.TIMED_RECORDS
-                ? WriterTimes.checkRange(arguments.parseNumber(index + 1, "time", Long.MAX_VALUE))
-                : WriterTimes.NONE;
-        if (command.writesTombstone()) {
-          account.backend.checkTombstone(
-              arguments.copyBytes(0), parser.getGeneration(), parser.getSequence());
-        } else {
-          gateway.getBackend().checkWritable(parser.getGeneration(), time);
-        }
-        scratch.writerTimes.addLong(time);
-        scratch.generations.addLong(parser.getGeneration());
-        scratch.sequences.addLong(parser.getSequence());
+    int stride = command.layout.argumentsPerRecord;
+    for (int index = 1; command.isWrite() && index < arguments.getCount(); index += stride) {
+      try {
+        parseVersion(command, arguments, index);
+      } catch (IllegalArgumentException e) {
+        throw arguments.getCount() == stride
+            ? e
+            : new IllegalArgumentException(
+                "%s (record %d, counted from 0)".formatted(e.getMessage(), index / stride), e);
       }
     }
+  }
+
+  private void parseVersion(Command command, Arguments arguments, int index) {
+    VersionParser parser = scratch.versionParser;
+    if (command == Command.METER_RESET) {
+      parser.parseResetArgument(arguments, index);
+    } else {
+      parser.parseArgument(arguments, index);
+    }
+    long time =
+        command.layout == Command.Layout.TIMED_RECORDS
+            ? WriterTimes.checkRange(arguments.parseNumber(index + 1, "time", Long.MAX_VALUE))
+            : WriterTimes.NONE;
+    if (command.writesTombstone()) {
+      account.backend.checkTombstone(
+          arguments.copyBytes(0), parser.getGeneration(), parser.getSequence());
+    } else {
+      gateway.getBackend().checkWritable(parser.getGeneration(), time);
+    }
+    scratch.writerTimes.addLong(time);
+    scratch.generations.addLong(parser.getGeneration());
+    scratch.sequences.addLong(parser.getSequence());
   }
 
   /** Sets for how long the commands that are added next have waited for admission. */

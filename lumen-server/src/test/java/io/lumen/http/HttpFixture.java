@@ -33,8 +33,9 @@ final class HttpFixture implements AutoCloseable {
           scheduler,
           new GatewayLimits(MEMORY_BYTES, MEMORY_BYTES, MEMORY_BYTES, 64 << 20, MEMORY_BYTES / 2));
   boolean isAuthorized = true;
-  private final List<Route> routes =
-      new RecordApi(gateway, scheduler::execute, scheduler::execute).createRoutes();
+  final List<Route> routes =
+      new ArrayList<>(
+          new RecordApi(gateway, scheduler::execute, scheduler::execute).createRoutes());
 
   HttpFixture() {
     Thread.currentThread().setUncaughtExceptionHandler((thread, e) -> uncaughtExceptions.add(e));

@@ -103,6 +103,8 @@ class VersionRequestsTest {
     "DELETE, /k, 'Lumen-Sequence: 1\r\nLumen-Time: 1700000000', only for a reading",
     "PUT, /k, 'Lumen-Sequence: 1\r\nLumen-Generation: 40', only for a reset",
     "POST, /k:reset, 'Lumen-Generation: 1700000000000\r\nLumen-Sequence: 1', only for a PUT",
+    "PUT, /k, 'Lumen-Sequence: 1\r\nLumen_Time: 1700000000', not a request header",
+    "PUT, /k, 'Lumen-Sequence: 1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nLumen-Time: 1700000000', is a trailer",
     "GET, /k, Lumen-Cutoff: 1700000000, not a request header",
     "DELETE, /k, Lumen-Sequence: 40:none, GENERATION:SEQUENCE"
   })

@@ -60,7 +60,7 @@ class VersionCommandsTest {
   void invalidTimeRefusesTheWholeCommand(String time, String expectedMessage) {
     assertThat(client.call("METER.MPUTAT", "a", "1", "1700000001", "x", "b", "2", time, "y"))
         .startsWith("-ERR")
-        .contains(expectedMessage);
+        .contains(expectedMessage, "(record 1,");
     assertThat(backend.versionsByKey).isEmpty();
   }
 

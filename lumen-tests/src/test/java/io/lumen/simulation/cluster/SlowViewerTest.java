@@ -75,8 +75,29 @@ class SlowViewerTest extends RawRecordFixture implements SilenceEvents.Listener 
         .doesNotThrowAnyException();
   }
 
+  @Test
+  void closedViewerFreesItsFilterAtOnce() {
+    startCluster(3);
+    restartNodesWith(
+        new StorageConfig(64 << 20, 256 << 10, false, 4 << 20, 1 << 20, 4 << 20, false));
+    var watches = new SharedWatches(client.router(), MAX_WATCH_BYTES);
+    saveOldReadings(1);
+
+    for (int seconds = 1; seconds <= 8; seconds++) {
+      SharedWatches.Viewer viewer = openViewer(watches, new SilenceFilter(seconds, null));
+      runRound(viewer);
+      viewer.close();
+    }
+
+    assertThat(silentCount).isEqualTo(8 * KEY_COUNT);
+  }
+
   private SharedWatches.Viewer openViewer(SharedWatches watches) {
-    return callRouter(() -> CompletableFuture.completedFuture(watches.openViewer(FILTER)));
+    return openViewer(watches, FILTER);
+  }
+
+  private SharedWatches.Viewer openViewer(SharedWatches watches, SilenceFilter filter) {
+    return callRouter(() -> CompletableFuture.completedFuture(watches.openViewer(filter)));
   }
 
   private void runRound(SharedWatches.Viewer viewer) {

@@ -8,10 +8,9 @@ import io.lumen.routing.RecordLifeCycle;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
-/** The expected-to-fail tests of the client's errors. */
-class OpenQueryBugsTest extends RawRecordFixture {
+class FutureRecordTest {
   @Test
-  void futureRecordErrorLacksItsIndex() {
+  void errorNamesTheRecord() {
     Instant now = Instant.parse("2026-01-01T00:00:00Z");
     var records =
         new RecordList()
@@ -21,7 +20,7 @@ class OpenQueryBugsTest extends RawRecordFixture {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> RecordLifeCycle.checkClock(records, now.toEpochMilli()))
         .withMessageContaining("ahead")
-        .withMessageNotContaining("[1]");
+        .withMessageStartingWith("records[1]: ");
   }
 
   private static byte[] createKey(int index) {
