@@ -1,9 +1,12 @@
 # A node that is stopped for maintenance blocks evictions in its rack
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent tester (a model). Among 42 nodes, a dead one was not evicted, although twelve nodes of its rack were `ALIVE`.
 
-**Cause, by reading.** As for [a `BUSY` receiver](busy-receiver-blocks-eviction.md). The allocation is deterministic, so every retry chooses the stopped node.
+**Cause.** `Planner` made one allocation, and rejected it for a single receiver.
 
-**Test.** `OpenRingBugsTest.maintenanceBlocksOtherEviction`, expected to fail.
+**Fix.** It allocates again, and the rejected receivers keep exactly their partitions. See [the decision](../../decisions/eviction-invariant.md).
+A member in maintenance also no longer counts toward the limit on evictions, which below 40 nodes it used up.
+
+**Test.** `EvictionTest.nodeThatIsStoppedForMaintenanceDelaysNoOtherEviction`, with 9 and 42 nodes.

@@ -1,16 +1,14 @@
 # One small node blocks an eviction
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent tester of the operator's tools (a model). A rack had nodes of 24, 256 and 256 MB, and 50 MB of records. A large one died and was not evicted,
 because the small one lacked the memory for half of the rack's partitions. Release 0.2.0 does the same.
 
-**Cause.** `TokenAllocator` knows no capacities, and `Planner` tries no second allocation.
+**Cause.** `Planner` made one allocation, and rejected it for a single receiver.
 
-**Why it stays open.** This is an argument from the code; no fix was built. Giving the dead node's partitions to the large one puts it at 4/3 of the mean, above `MAX_LOAD_RATIO`.
-Each later join, removal or eviction, in any rack, restores that bound, and so would be blocked by the small node. That is worse than one blocked eviction.
-A fix needs weights in the ring, and a new allocator and bounds. Evicting the small node too would remove a healthy machine that rejoins at once.
+**Fix.** It allocates again, and the rejected receivers keep exactly their partitions. See [the decision](../../decisions/eviction-invariant.md).
 
-The log and `remove` name the node and the remedy. The manual now says that shares are even.
+An earlier analysis had rejected this, because each later change would restore the load bound, and be blocked by the small node. Those changes now omit it in the same way.
 
-**Test.** `StalledChangeTest.smallReceiverBlocksEvictionUntilItGetsMemory` shows the blocked eviction, and that it proceeds once the node has the memory.
+**Test.** `StalledChangeTest.largeNodeReceivesThePartitionsInPlaceOfASmallOne`, which also joins a node in another rack afterwards.

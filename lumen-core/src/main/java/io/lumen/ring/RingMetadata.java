@@ -8,7 +8,8 @@ import java.util.List;
  * @param featureLevel the level up to which stored and wire features may be used; it never falls
  * @param formerMembers the members that have left, each with the transition that took it out; also
  *     the absent joiners, as JOINING
- * @param backoffs at most one for each disk and scope
+ * @param backoffs at most one for each disk and scope, but a running eviction may add a second
+ *     REJOIN
  * @param maintenanceWindows at most one for each name
  * @param forcedEpochs those that the ring descends from, its own included, in ascending order; also
  *     the final epoch of each recovery

@@ -7,6 +7,7 @@ import io.lumen.allocation.OwnershipGraph.Node;
 import io.lumen.allocation.OwnershipGraph.Segment;
 import io.lumen.protocol.Partitions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -50,7 +51,7 @@ final class Rebalancer {
   private static final Comparator<Node> BY_LOAD = comparingInt(node -> node.load);
   private static final Comparator<Segment> BY_SIZE = comparingInt(segment -> segment.size);
 
-  /** The nodes that a rack has after the change, and their limits, in partitions. */
+  /** The unpinned nodes that a rack has after the change, and their limits, in partitions. */
   private static final class Rack {
     final List<Node> nodes;
     final double meanLoad;
@@ -64,15 +65,20 @@ final class Rebalancer {
     final int maxCoReplicas;
     boolean isChanged;
 
-    Rack(List<Node> nodes, int largestRackSize) {
-      this.nodes = nodes;
-      meanLoad = (double) Partitions.COUNT / nodes.size();
+    Rack(List<Node> allNodes, Set<Long> pinnedDiskIds, int largestRackSize) {
+      nodes = allNodes.stream().filter(it -> !pinnedDiskIds.contains(it.diskId)).toList();
+      int pinnedLoad =
+          allNodes.stream()
+              .filter(it -> pinnedDiskIds.contains(it.diskId))
+              .mapToInt(it -> it.load)
+              .sum();
+      meanLoad = (double) (Partitions.COUNT - pinnedLoad) / nodes.size();
       tolerance = (int) (meanLoad * Math.min(MAX_TOLERANCE, TOLERANCE_PER_NODE * nodes.size()));
       minLoad = Math.max(1, (int) (meanLoad * MIN_LOAD_RATIO));
       int roundedMean = (int) Math.ceil(meanLoad);
       maxLoad = Math.max(roundedMean, (int) (meanLoad * TokenAllocator.MAX_LOAD_RATIO));
       maxRecipientLoad = Math.min(maxLoad, roundedMean + 2 * tolerance);
-      double skew = Math.max(1, largestRackSize / (2.0 * nodes.size()));
+      double skew = Math.max(1, largestRackSize / (2.0 * allNodes.size()));
       maxCoReplicas = (int) (TokenAllocator.MAX_CO_REPLICAS * skew);
     }
   }
@@ -82,13 +88,15 @@ final class Rebalancer {
   private final OwnershipGraph graph;
   private final List<Rack> racks = new ArrayList<>();
   private final List<Node> members = new ArrayList<>();
+  private final Set<Long> pinnedDiskIds;
 
-  Rebalancer(OwnershipGraph graph, List<List<Long>> nodesByRack) {
+  Rebalancer(OwnershipGraph graph, List<List<Long>> nodesByRack, Set<Long> pinnedDiskIds) {
     this.graph = graph;
+    this.pinnedDiskIds = pinnedDiskIds;
     int largestRackSize = Collections.max(nodesByRack, comparingInt(List::size)).size();
     for (List<Long> diskIds : nodesByRack) {
       List<Node> nodes = diskIds.stream().map(id -> graph.getNode(id, racks.size())).toList();
-      racks.add(new Rack(nodes, largestRackSize));
+      racks.add(new Rack(nodes, pinnedDiskIds, largestRackSize));
       members.addAll(nodes);
     }
   }
@@ -109,13 +117,16 @@ final class Rebalancer {
       if (node == null) {
         return true;
       }
-      mergeCheapestSegment(node);
+      if (!tryMergeCheapestSegment(node)) {
+        return false;
+      }
     }
     return false;
   }
 
   /** Restores the load bounds of these nodes, without breaking those of any other. */
-  private void balanceLoads(List<Node> nodes) {
+  private void balanceLoads(List<Node> allNodes) {
+    List<Node> nodes = allNodes.stream().filter(it -> !pinnedDiskIds.contains(it.diskId)).toList();
     for (Node node : nodes) {
       if (node.load < racks.get(node.rack).minLoad) {
         fillNode(node);
@@ -235,18 +246,31 @@ final class Rebalancer {
         members, comparingDouble(node -> (double) node.segments.size() / node.load));
   }
 
-  private void mergeCheapestSegment(Node node) {
+  /** Returns false if every merge would change a pinned node. */
+  private boolean tryMergeCheapestSegment(Node node) {
     record Merge(Segment segment, Segment neighbor, double cost) {}
     List<Merge> merges = new ArrayList<>();
     for (Segment segment : node.segments) {
       for (Segment neighbor : graph.findNeighbors(segment)) {
-        merges.add(new Merge(segment, neighbor, computeMergeCost(node, segment, neighbor)));
+        if (keepsPinnedOwners(segment, neighbor) && keepsPinnedOwners(neighbor, segment)) {
+          merges.add(new Merge(segment, neighbor, computeMergeCost(node, segment, neighbor)));
+        }
       }
+    }
+    if (merges.isEmpty()) {
+      return false;
     }
     Merge cheapest = Collections.min(merges, comparingDouble(Merge::cost));
     graph.mergeSegment(cheapest.segment(), cheapest.neighbor());
     balanceLoads(List.of(cheapest.segment().owners));
     balanceLoads(List.of(cheapest.neighbor().owners));
+    return true;
+  }
+
+  /** Returns whether each pinned owner of {@code segment} also owns {@code other}. */
+  private boolean keepsPinnedOwners(Segment segment, Segment other) {
+    return Arrays.stream(segment.owners)
+        .allMatch(it -> other.owners[it.rack] == it || !pinnedDiskIds.contains(it.diskId));
   }
 
   /** Returns the weighted partitions that a merge moves, per co-replica that the node loses. */

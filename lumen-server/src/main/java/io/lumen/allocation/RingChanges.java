@@ -91,6 +91,17 @@ public final class RingChanges {
    */
   public static Ring begin(
       Ring stable, int epoch, Ring.Kind kind, List<Member> joining, Map<Long, Transition> leaving) {
+    return begin(stable, epoch, kind, joining, leaving, Set.of());
+  }
+
+  /** The same, but the members in {@code pinnedDiskIds} keep exactly their partitions. */
+  public static Ring begin(
+      Ring stable,
+      int epoch,
+      Ring.Kind kind,
+      List<Member> joining,
+      Map<Long, Transition> leaving,
+      Set<Long> pinnedDiskIds) {
     List<Member> members = new ArrayList<>();
     Map<Long, Long> replacements = new HashMap<>();
     for (Member member : stable.getMembers()) {
@@ -114,7 +125,9 @@ public final class RingChanges {
     }
     if (joining.size() + leaving.size() > 2 * replacements.size()) {
       List<Member> remaining = members.stream().filter(member -> !member.isLeaving()).toList();
-      newOwners = TokenAllocator.reallocate(newOwners, groupByRack(remaining, stable.getRacks()));
+      newOwners =
+          TokenAllocator.reallocate(
+              newOwners, groupByRack(remaining, stable.getRacks()), pinnedDiskIds);
     }
     long[][] targetOwners = newOwners;
     List<Ring.Arc> previous = expandArcs(stable);
@@ -167,8 +180,7 @@ public final class RingChanges {
 
   /**
    * A disk's own change ends its backoff, and so does a new node in its rack, which adds capacity.
-   * A slow node keeps its entry when it rejoins, so that the delay after its next eviction is
-   * longer.
+   * A slow node keeps its entry when it rejoins, until its next eviction has added a longer one.
    */
   private static boolean isEndedByChange(ChangeBackoff backoff, Ring joint) {
     Member member = joint.findMember(backoff.diskId());
@@ -176,18 +188,28 @@ public final class RingChanges {
       return false;
     }
     if (backoff.scope() == ChangeBackoff.Scope.REJOIN) {
-      return member.isLeaving() && member.transition() != Transition.EVICTING;
+      return member.transition() == Transition.EVICTING
+          ? joint.getBackoffs().stream()
+              .anyMatch(it -> isSameKind(it, backoff) && it.epoch() > backoff.epoch())
+          : member.isLeaving();
     }
     return member.transition() != Transition.NONE
         || joint.getMembers().stream()
             .anyMatch(it -> it.isJoining() && it.rack().equals(member.rack()));
   }
 
-  /** Returns the epoch that aborts a change: the old homes alone. */
+  private static boolean isSameKind(ChangeBackoff first, ChangeBackoff second) {
+    return first.diskId() == second.diskId() && first.scope() == second.scope();
+  }
+
+  /** Returns the epoch that aborts a change: the old homes alone, and no new rejoin backoff. */
   public static Ring abort(Ring joint) {
     List<Member> remaining =
         joint.getMembers().stream().filter(member -> !member.isJoining()).toList();
-    return buildStableRing(joint, remaining, new MetadataBuilder(joint), false);
+    var metadata = new MetadataBuilder(joint);
+    metadata.backoffs.removeIf(
+        it -> it.scope() == ChangeBackoff.Scope.REJOIN && it.epoch() == joint.getEpoch());
+    return buildStableRing(joint, remaining, metadata, false);
   }
 
   /** Returns the next epoch, in which evicted or waiting nodes count as removed. Nothing moves. */
@@ -259,13 +281,14 @@ public final class RingChanges {
   }
 
   /**
-   * Returns {@code proposal} with {@code backoffs}, which replace those of equal disk and scope.
+   * Returns {@code proposal} with {@code backoffs}, which replace those of equal disk and scope. An
+   * earlier rejoin backoff stays until the eviction is final.
    */
   public static Ring addBackoffs(Ring proposal, List<ChangeBackoff> backoffs) {
     var metadata = new MetadataBuilder(proposal);
     for (ChangeBackoff added : backoffs) {
       metadata.backoffs.removeIf(
-          it -> it.diskId() == added.diskId() && it.scope() == added.scope());
+          it -> isSameKind(it, added) && it.scope() != ChangeBackoff.Scope.REJOIN);
       metadata.backoffs.add(added);
     }
     return copyRing(proposal, proposal.getEpoch(), metadata, proposal.getArcs());

@@ -76,10 +76,20 @@ public final class TokenAllocator {
    * Partitions move between nodes that stay, or in an unchanged rack, only to restore a bound.
    */
   public static long[][] reallocate(long[][] owners, List<List<Long>> nodesByRack) {
+    return reallocate(owners, nodesByRack, Set.of());
+  }
+
+  /**
+   * The same, but the nodes in {@code pinnedDiskIds} keep exactly their partitions. The load bounds
+   * then apply to the mean of each rack's other nodes, of which there must be one.
+   */
+  public static long[][] reallocate(
+      long[][] owners, List<List<Long>> nodesByRack, Set<Long> pinnedDiskIds) {
     validateNodes(nodesByRack);
     OwnershipGraph graph = new OwnershipGraph(owners);
     // The search is a heuristic. A fresh ring meets every bound, at the cost of moving all data.
-    return new Rebalancer(graph, nodesByRack).tryRebalance()
+    return new Rebalancer(graph, nodesByRack, pinnedDiskIds).tryRebalance()
+            || !pinnedDiskIds.isEmpty()
         ? graph.toOwners()
         : allocate(nodesByRack);
   }

@@ -10,19 +10,22 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.ProtocolException;
+import io.lumen.ring.Member;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Finds the network faults that heartbeats do not show, with or without load, by sending each
  * co-replica a large TCP probe.
  *
  * <p>Both ends see a failing path. So while one fails, the node also probes the other nodes that it
- * observes, and reports the fault as its own only if no path works.
+ * observes, and reports the fault as its own only if no path works, or if none to a co-replica
+ * works although those of both other racks are running. Other paths carry no copies.
  */
 public final class NetworkCheck {
   /** Longer than a link's request timeout, so that a new connection has been tried. */
@@ -125,7 +128,10 @@ public final class NetworkCheck {
     List<PeerPath> failed = findTcpFailures(TCP_FAILURE_ROUND_COUNT);
     Problem current = tcpSlot.getProblem();
     if (current != null && current.preventsVoting()) {
-      if (hasAnswer) {
+      List<PeerPath> coReplicaPaths = listCoReplicaPaths();
+      if (coReplicaPaths.stream().anyMatch(PeerPath::wasAnswered)
+          || (hasAnswer
+              && coReplicaPaths.stream().allMatch(it -> it.getUnansweredRoundCount() == 0))) {
         tcpSlot.clearProblem();
         // The other paths reconnect a little later, which is no new fault.
         paths.clear();
@@ -133,23 +139,62 @@ public final class NetworkCheck {
       return;
     }
     if (!failed.isEmpty() && !hasAnswer && findTcpFailures(MIN_FAILURE_ROUND_COUNT).size() > 1) {
-      tcpSlot.setProblem(
-          failed.stream().anyMatch(PeerPath::hasConnectedDuringFailure)
-              ? Problem.LARGE_PACKETS_DROPPED
-              : Problem.PEER_TCP_BLOCKED,
-          failed.getFirst().describeFailure());
+      reportOwnTcpFault(failed);
       return;
     }
+    // The peers' reports arrive through this node's rack, so the rack itself is not cut off.
+    List<PeerPath> mutualFailures =
+        findCoReplicaFailures(
+            it -> it.getUnansweredRoundCount() >= UNREACHABLE_ROUND_COUNT && it.isFailureMutual(),
+            PeerPath::wasAnswered);
+    if (!mutualFailures.isEmpty()) {
+      reportOwnTcpFault(mutualFailures);
+      return;
+    }
+    // Beside a co-replica that cannot vote, a broken link costs a quorum, which the status must
+    // show.
+    int minRoundCount =
+        listCoReplicaPaths().stream().anyMatch(PeerPath::isPeerAtFault)
+            ? TCP_FAILURE_ROUND_COUNT
+            : UNREACHABLE_ROUND_COUNT;
     paths.values().stream()
         .filter(
             path ->
-                Math.max(path.getTcpFailureCount(), path.getSilentRoundCount())
-                    >= UNREACHABLE_ROUND_COUNT)
+                Math.max(path.getTcpFailureCount(), path.getSilentRoundCount()) >= minRoundCount)
         .filter(path -> !path.isPeerAtFault())
         .findFirst()
         .ifPresentOrElse(
             path -> tcpSlot.setProblem(Problem.PEER_UNREACHABLE, path.describeFailure()),
             tcpSlot::clearProblem);
+  }
+
+  private void reportOwnTcpFault(List<PeerPath> failed) {
+    tcpSlot.setProblem(
+        failed.stream().anyMatch(PeerPath::hasConnectedDuringFailure)
+            ? Problem.LARGE_PACKETS_DROPPED
+            : Problem.PEER_TCP_BLOCKED,
+        failed.getFirst().describeFailure());
+  }
+
+  /** Omits a co-replica of this rack, which only takes over partitions in a ring change. */
+  private List<PeerPath> listCoReplicaPaths() {
+    Member self = context.currentRing.findSelf();
+    return links.getCoReplicaDiskIds().stream()
+        .filter(paths::containsKey)
+        .map(paths::get)
+        .filter(path -> self != null && !path.getPeerRack().equals(self.rack()))
+        .toList();
+  }
+
+  /** Returns the failed paths to co-replicas, if they lead to two racks and no such path works. */
+  private List<PeerPath> findCoReplicaFailures(
+      Predicate<PeerPath> hasFailed, Predicate<PeerPath> isWorking) {
+    List<PeerPath> coReplicaPaths = listCoReplicaPaths();
+    List<PeerPath> failed = coReplicaPaths.stream().filter(hasFailed).toList();
+    return failed.stream().map(PeerPath::getPeerRack).distinct().count() > 1
+            && coReplicaPaths.stream().noneMatch(isWorking)
+        ? failed
+        : List.of();
   }
 
   private List<PeerPath> findTcpFailures(int minRoundCount) {
@@ -164,14 +209,17 @@ public final class NetworkCheck {
     receivedByteCount = membership.getReceivedByteCount();
     boolean hasReceived = receivedByteCount != previousByteCount || !answered.isEmpty();
     isolatedRoundCount = hasMetPeer && hasReceived ? 0 : isolatedRoundCount + 1;
-    long failedCount =
-        answered.stream().filter(it -> it.getUdpFailureCount() >= MIN_FAILURE_ROUND_COUNT).count();
+    Predicate<PeerPath> hasFailed =
+        it -> it.wasAnswered() && it.getUdpFailureCount() >= MIN_FAILURE_ROUND_COUNT;
+    long failedCount = answered.stream().filter(hasFailed).count();
+    boolean lacksCoReplicas =
+        !findCoReplicaFailures(hasFailed, it -> it.wasAnswered() && !hasFailed.test(it)).isEmpty();
     // A path that was added later has no evidence yet, and must not end the problem.
     boolean isStillBlocked =
         udpSlot.getProblem() == Problem.UDP_BLOCKED && (failedCount > 0 || answered.isEmpty());
     if (isolatedRoundCount >= NO_GOSSIP_ROUND_COUNT) {
       udpSlot.setProblem(Problem.NO_GOSSIP, "sentBytes=" + membership.getSentByteCount());
-    } else if (failedCount > 0 && failedCount == answered.size()) {
+    } else if (lacksCoReplicas || (failedCount > 0 && failedCount == answered.size())) {
       udpSlot.setProblem(Problem.UDP_BLOCKED, "probedPeerCount=" + failedCount);
     } else if (!isStillBlocked) {
       udpSlot.clearProblem();

@@ -100,7 +100,12 @@ final class PeerPath {
     NodeInfo peer = membership.getView().find(diskId);
     boolean isSameRun = peer != null && peer.state() != NodeState.DOWN && peer.runId() == peerRunId;
     unansweredRoundCount = isSameRun && !wasAnswered ? unansweredRoundCount + 1 : 0;
-    boolean isSuspect = peer != null && peer.state() == NodeState.SUSPECT && peer.hasAddress();
+    // Each gossiped change of a silent peer makes it ALIVE for a moment.
+    boolean isSuspect =
+        peer != null
+            && peer.hasAddress()
+            && (peer.state() == NodeState.SUSPECT
+                || (peer.state() == NodeState.ALIVE && !wasHeard));
     silentRoundCount = isSuspect && !wasAnswered ? silentRoundCount + 1 : 0;
     peerRunId = peer == null ? 0 : peer.runId();
     boolean isAbleToAnswer =
@@ -112,7 +117,7 @@ final class PeerPath {
       hasConnectedDuringFailure |=
           link.getConnectionNumber() != connectionNumberBeforeFailure
               || link.getConnectingNanos(nowNanos) > STALLED_HANDSHAKE_NANOS;
-    } else {
+    } else if (unansweredRoundCount == 0) {
       tcpFailureCount = 0;
       hasConnectedDuringFailure = false;
       connectionNumberBeforeFailure = link.getConnectionNumber();
@@ -148,7 +153,12 @@ final class PeerPath {
         && peer.runId() == peerRunId;
   }
 
-  /** Returns the consecutive rounds with a heartbeat but no answer. */
+  /** Returns the consecutive rounds in which the peer's run was not DOWN, and did not answer. */
+  int getUnansweredRoundCount() {
+    return unansweredRoundCount;
+  }
+
+  /** Returns the rounds since the last answer with a heartbeat of a peer that was not BUSY. */
   int getTcpFailureCount() {
     return tcpFailureCount;
   }
@@ -178,6 +188,17 @@ final class PeerPath {
   boolean isPeerAtFault() {
     NodeInfo peer = membership.getView().find(diskId);
     return peer != null && peer.problems().stream().anyMatch(Problem::preventsVoting);
+  }
+
+  /** Returns whether the peer reports a failing path, and does not attribute that to itself. */
+  boolean isFailureMutual() {
+    NodeInfo peer = membership.getView().find(diskId);
+    return peer != null && peer.problems().contains(Problem.PEER_UNREACHABLE) && !isPeerAtFault();
+  }
+
+  String getPeerRack() {
+    NodeInfo peer = membership.getView().find(diskId);
+    return peer == null ? "" : peer.rack();
   }
 
   String describeFailure() {

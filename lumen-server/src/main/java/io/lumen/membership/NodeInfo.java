@@ -9,6 +9,7 @@ import java.util.List;
  * @param address {@link #UNKNOWN_ADDRESS} for a ring member that was not heard of since this start
  * @param copiedEpoch the last joint epoch for which the node reported a durable copy
  * @param stateSinceNanos when {@code state} began, on the local monotonic clock
+ * @param detectionNanos if it is DOWN, the least time by which the fault preceded that verdict
  * @param evidence why the node is in this state
  * @param isSilent whether its heartbeats are late at this node
  * @param problems what the node last reported about itself
@@ -24,6 +25,7 @@ public record NodeInfo(
     int copiedEpoch,
     TopologyReport report,
     long stateSinceNanos,
+    long detectionNanos,
     String evidence,
     boolean isSilent,
     List<Problem> problems) {

@@ -52,6 +52,15 @@ record NodeRecord(
       this.state = state;
       this.description = description;
     }
+
+    /** Returns the least time from a fault to this DOWN status, which all profiles share. */
+    long getDetectionNanos() {
+      return switch (this) {
+        case STALLED, NO_PROGRESS -> MembershipConfig.DEFAULT.noProgressNanos();
+        case UNREACHABLE -> MembershipConfig.DEFAULT.pauseMarginNanos();
+        default -> 0;
+      };
+    }
   }
 
   // With these limits, two records and a header fit in one datagram.

@@ -195,6 +195,7 @@ final class NodeTable {
             record.copiedEpoch(),
             record.report(),
             isSameState ? getInfo(peer).stateSinceNanos() : scheduler.getNanos(),
+            record.status().getDetectionNanos(),
             assessment.evidence(),
             assessment.isSilent(),
             Problem.decodeMask(record.problemMask()));

@@ -20,8 +20,8 @@ public enum Problem {
       "check the bandwidth, packet loss, MTU and firewall on the paths from clients and peers"),
   PEER_TCP_BLOCKED(
       Effect.CANNOT_VOTE,
-      "it exchanges UDP heartbeats with its peers, but its TCP connections to them fail",
-      "allow TCP on the peer port in both directions, and check the MTU and the certificates"),
+      "it exchanges gossip with the cluster, but its TCP connections to its co-replicas fail",
+      "allow TCP on the peer port in both directions, and check the routes between the racks, the MTU and the certificates"),
   LARGE_PACKETS_DROPPED(
       Effect.CANNOT_VOTE,
       "its peer connections open, but large packets do not arrive",

@@ -12,12 +12,23 @@ public final class CurrentRing {
   private @Nullable Ring ring;
   private @Nullable Member self;
   private List<ReplicaSet> ownSets = List.of();
+  private boolean hasMarkerRequest;
 
   /** Replaces the ring; also call it when the disk ID has changed. */
   public void setRing(Ring newRing, long diskId) {
     ring = newRing;
     self = newRing.findMember(diskId);
     ownSets = newRing.findReplicaSets(diskId);
+    hasMarkerRequest = false;
+  }
+
+  void recordMarkerRequest() {
+    hasMarkerRequest = true;
+  }
+
+  /** Returns whether a copy of this node has needed a conflict marker in this epoch. */
+  public boolean hasMarkerRequest() {
+    return hasMarkerRequest;
   }
 
   public @Nullable Ring getRing() {

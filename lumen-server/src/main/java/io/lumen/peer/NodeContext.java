@@ -127,14 +127,14 @@ public final class NodeContext {
   }
 
   /**
-   * Returns the lowest level that a member reports, or 0 if one is down. A member that is down and
-   * leaves the ring does not count, because that change can need a conflict marker.
+   * Returns the lowest level that a member reports, or 0 if one is down or unverified. Such a
+   * member does not count if it leaves the ring, because that change can need a conflict marker.
    */
   public int findCommonLevel(Ring ring, ToIntFunction<TopologyReport> levelGetter) {
     int level = Integer.MAX_VALUE;
     for (Member member : ring.getMembers()) {
       NodeInfo node = directory.getView().find(member.diskId());
-      if (node != null && node.state() != NodeState.DOWN) {
+      if (node != null && node.state() != NodeState.DOWN && node.report().isVerified()) {
         level = Math.min(level, levelGetter.applyAsInt(node.report()));
       } else if (!member.isLeaving()) {
         return 0;
@@ -145,10 +145,11 @@ public final class NodeContext {
 
   /**
    * The level rises only after a ring change, so for a copy it suffices that no member can roll
-   * back.
+   * back. Call it only when a marker is needed, because that ends the members' rollback.
    */
   public boolean mayCopyStoreMarkers() {
     Ring ring = Objects.requireNonNull(currentRing.getRing());
+    currentRing.recordMarkerRequest();
     return ring.getFeatureLevel() >= Versions.LEVEL_5
         || findCommonLevel(ring, TopologyReport::recordedFeatureLevel) >= Versions.LEVEL_5;
   }

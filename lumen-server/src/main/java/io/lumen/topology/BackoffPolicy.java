@@ -40,7 +40,8 @@ final class BackoffPolicy {
         ring.getBackoffs().stream()
             .filter(it -> it.diskId() == diskId && it.scope() == scope)
             .mapToLong(it -> (long) GROWTH_FACTOR * it.delaySeconds())
-            .sum();
+            .max()
+            .orElse(0);
     int delaySeconds =
         switch (scope) {
           case AUTOMATIC_CHANGES -> MAX_ABORT_DELAY_SECONDS;

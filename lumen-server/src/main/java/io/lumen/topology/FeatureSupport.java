@@ -5,6 +5,7 @@ import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Versions;
+import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.storage.StorageException;
 
@@ -53,13 +54,26 @@ public final class FeatureSupport {
   }
 
   /**
-   * Records the highest level that the members support; see {@link NodeContext#findCommonLevel}.
+   * Records the highest level that the members support; see {@link NodeContext#findCommonLevel}. An
+   * abort may keep a leaving member of an earlier release, so while one leaves, that happens only
+   * once a new home needs a conflict marker. The others then follow its report.
    */
   public void recordCommonLevel(Ring ring) {
+    if (ring.getMembers().stream().anyMatch(Member::isLeaving)
+        && !context.currentRing.hasMarkerRequest()
+        && !hasMemberAhead(ring)) {
+      return;
+    }
     recordLevel(
         Math.min(
             context.getVersions().supportedFeatureLevel(),
             context.findCommonLevel(ring, TopologyReport::supportedFeatureLevel)));
+  }
+
+  private boolean hasMemberAhead(Ring ring) {
+    return ring.getMembers().stream()
+        .map(member -> context.directory.getView().find(member.diskId()))
+        .anyMatch(node -> node != null && node.report().recordedFeatureLevel() > writtenLevel);
   }
 
   private void recordLevel(int level) {

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -39,6 +40,9 @@ final class Planner {
   /** Half of the time after which gossip forgets a DOWN node outside the ring. */
   private static final long ABSENT_JOINER_DOWN_NANOS =
       MembershipConfig.DEFAULT.forgetAfterNanos() / 2;
+
+  /** Bounds the work of one plan. An allocation takes milliseconds. */
+  private static final int MAX_ALLOCATION_COUNT = 8;
 
   private final Ring ring;
   private final ClusterSnapshot snapshot;
@@ -329,18 +333,89 @@ final class Planner {
         return Plan.blockOn("rack %s would have no node; start another node in it".formatted(rack));
       }
     }
-    Ring joint = RingChanges.begin(ring, epoch, kind, change.joining(), change.leaving());
-    boolean isEviction = change.leaving().containsValue(Transition.EVICTING);
+    Set<Long> stalledDiskIds = findStalledReceivers(change, leaving);
+    Plan plan =
+        stalledDiskIds.isEmpty()
+            ? Plan.NONE
+            : allocatePartitions(change, epoch, kind, stalledDiskIds);
+    return plan.isActive() ? plan : allocatePartitions(change, epoch, kind, new HashSet<>());
+  }
+
+  /** Returns the members whose copy stalled the last eviction, if their racks have others. */
+  private Set<Long> findStalledReceivers(Change change, List<Member> leaving) {
+    List<Member> excluded = new ArrayList<>(leaving);
+    ring.getBackoffs().stream()
+        .filter(it -> it.scope() == ChangeBackoff.Scope.ALL_CHANGES)
+        .filter(it -> change.leaving().get(it.diskId()) == Transition.EVICTING)
+        .flatMap(it -> it.runs().stream())
+        .map(run -> ring.findMember(run.diskId()))
+        .filter(Objects::nonNull)
+        .forEach(excluded::add);
+    return excluded.stream()
+        .filter(it -> !leaving.contains(it) && hasOtherMember(ring, it.rack(), excluded))
+        .map(Member::diskId)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /**
+   * Adds each rejected receiver to {@code pinnedDiskIds} and repeats, while its rack has others.
+   */
+  private Plan allocatePartitions(
+      Change change, int epoch, Ring.Kind kind, Set<Long> pinnedDiskIds) {
+    Plan firstPlan = null;
+    for (int allocationIndex = 0; allocationIndex < MAX_ALLOCATION_COUNT; allocationIndex++) {
+      Ring joint =
+          RingChanges.begin(ring, epoch, kind, change.joining(), change.leaving(), pinnedDiskIds);
+      List<Member> rejectedHomes = new ArrayList<>();
+      Plan plan = checkJoint(joint, rejectedHomes);
+      if (plan.isActive()) {
+        return plan;
+      }
+      firstPlan = Objects.requireNonNullElse(firstPlan, plan);
+      rejectedHomes.forEach(home -> pinnedDiskIds.add(home.diskId()));
+      if (rejectedHomes.isEmpty()
+          || !rejectedHomes.stream().allMatch(home -> hasAlternative(joint, home, pinnedDiskIds))) {
+        break;
+      }
+    }
+    return Objects.requireNonNull(firstPlan);
+  }
+
+  /**
+   * Returns whether others of its rack may receive the partitions in place of {@code home}. Uneven
+   * shares last until the next change, so the removal of a live member does not accept them.
+   */
+  private boolean hasAlternative(Ring joint, Member home, Set<Long> pinnedDiskIds) {
+    List<Member> rackMembers =
+        joint.getMembers().stream().filter(it -> it.rack().equals(home.rack())).toList();
+    return joint.getKind() == Ring.Kind.JOINT
+        && !home.isJoining()
+        && rackMembers.stream()
+            .noneMatch(it -> it.transition() == Transition.REMOVING && !snapshot.isGone(it, 0))
+        && rackMembers.stream()
+            .anyMatch(it -> !it.isLeaving() && !pinnedDiskIds.contains(it.diskId()));
+  }
+
+  /** Adds the members that cannot receive partitions to {@code rejectedHomes}. */
+  private Plan checkJoint(Ring joint, List<Member> rejectedHomes) {
+    boolean isEviction =
+        joint.getMembers().stream().anyMatch(it -> it.transition() == Transition.EVICTING);
+    Predicate<Member> isUnfit =
+        home -> snapshot.isGone(home, 0) || (isEviction && !snapshot.isAlive(home));
     Map<Member, List<ReplicaSet>> copiedSets = joint.findCopiedSets();
     for (Map.Entry<Member, List<ReplicaSet>> entry : copiedSets.entrySet()) {
       Member home = entry.getKey();
-      if (snapshot.isGone(home, 0) || (isEviction && !snapshot.isAlive(home))) {
+      if (isUnfit.test(home)) {
+        // All at once, so that the number of allocations does not grow with the rack.
+        joint.getMembers().stream()
+            .filter(it -> it.rack().equals(home.rack()) && !it.isLeaving() && isUnfit.test(it))
+            .forEach(rejectedHomes::add);
         return Plan.blockOn(
             home.name()
-                + " would receive partitions but is not alive; start it, or remove it at the same time");
+                + " would receive partitions but is not alive, or is BUSY; start or repair it, or remove it at the same time");
       }
       for (ReplicaSet set : entry.getValue()) {
-        List<Member> missing = snapshot.findMissingSources(kind, set, 0);
+        List<Member> missing = snapshot.findMissingSources(joint.getKind(), set, 0);
         if (!missing.isEmpty()) {
           return Plan.blockOn(
               "partition %d lacks sources, because %s are down or lost; start them, or run 'lumen recover --accept-data-loss'"
@@ -348,7 +423,7 @@ final class Planner {
         }
       }
     }
-    return checkCopies(delayRejoins(joint), copiedSets);
+    return checkCopies(delayRejoins(joint), copiedSets, rejectedHomes);
   }
 
   /** Outside the ring a slow node is still live, so it would rejoin at once. */
@@ -369,12 +444,16 @@ final class Planner {
   }
 
   /** Asks all new homes at once. A failed check outranks a pending one. */
-  private Plan checkCopies(Ring joint, Map<Member, List<ReplicaSet>> copiedSets) {
+  private Plan checkCopies(
+      Ring joint, Map<Member, List<ReplicaSet>> copiedSets, List<Member> rejectedHomes) {
     Plan plan = Plan.propose(joint);
     for (Map.Entry<Member, List<ReplicaSet>> entry : copiedSets.entrySet()) {
       Plan result = copyCheck.checkCopy(entry.getKey(), entry.getValue());
-      if (result.isBlocked() && entry.getKey().isJoining()) {
-        rejectedJoiners.add(entry.getKey().withTransition(Transition.NONE));
+      if (result.isBlocked()) {
+        rejectedHomes.add(entry.getKey());
+        if (entry.getKey().isJoining()) {
+          rejectedJoiners.add(entry.getKey().withTransition(Transition.NONE));
+        }
       }
       if (!plan.isBlocked() && result.kind() != Plan.Kind.NONE) {
         plan = result;

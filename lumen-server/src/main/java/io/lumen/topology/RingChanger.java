@@ -10,6 +10,7 @@ import io.lumen.ring.ChangeBackoff;
 import io.lumen.ring.CutoffList;
 import io.lumen.ring.MaintenanceWindow;
 import io.lumen.ring.Member;
+import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.HashSet;
 import java.util.List;
@@ -150,7 +151,14 @@ public final class RingChanger {
     learner.tick(nowNanos);
     progress.recordSample(context.directory.getView(), nowNanos);
     Ring ring = context.currentRing.getRing();
-    if (ring == null || proposer.isBusy() || nowNanos - nextPlanNanos < 0) {
+    if (ring == null) {
+      return;
+    }
+    if (nowNanos - evictions.getLastSampleNanos() >= EvictionPolicy.SAMPLE_INTERVAL_NANOS) {
+      evictions.recordSample(
+          ring, context.directory.getView(), nowNanos, context.scheduler.getUnixMillis());
+    }
+    if (proposer.isBusy() || nowNanos - nextPlanNanos < 0) {
       return;
     }
     int rank =
@@ -159,7 +167,6 @@ public final class RingChanger {
     if (rank < PROPOSER_COUNT) {
       plan = planNextEpoch(ring, nowNanos);
     } else {
-      evictions.restartDelay(nowNanos);
       plan = context.currentRing.findSelf() == null ? diagnoseOwnJoin(ring) : Plan.NONE;
     }
     if (plan.kind() == Plan.Kind.OVER_CAPACITY) {
@@ -185,7 +192,8 @@ public final class RingChanger {
 
   /**
    * Returns how many live members precede this node, up to {@link #PROPOSER_COUNT}. The first live
-   * member of each rack is a proposer, because the others may be in one rack that lacks a quorum.
+   * member of each rack is a proposer, because the others may be in one rack that lacks a quorum. A
+   * member that has restarted during the delay of a due eviction would not propose it.
    */
   private int findRank(Ring ring) {
     Member self = ring.findMember(context.getDiskId());
@@ -199,7 +207,9 @@ public final class RingChanger {
         break;
       }
       NodeInfo node = context.directory.getView().find(member.diskId());
-      if (node != null && node.state() == NodeState.ALIVE) {
+      if (node != null
+          && node.state() == NodeState.ALIVE
+          && !evictions.hasMissedImpairment(member)) {
         maxRank = member.rack().equals(self.rack()) ? PROPOSER_COUNT : maxRank;
         rank = Math.min(rank + 1, maxRank);
       }
@@ -210,8 +220,7 @@ public final class RingChanger {
   private Plan planNextEpoch(Ring ring, long nowNanos) {
     ClusterSnapshot snapshot = takeSnapshot(ring);
     long nowUnixMillis = context.scheduler.getUnixMillis();
-    List<Member> membersToEvict =
-        evictions.findDueMembers(ring, context.directory.getView(), nowNanos, nowUnixMillis);
+    evictions.recordSample(ring, context.directory.getView(), nowNanos, nowUnixMillis);
     List<MaintenanceWindow> windows = requests.getMaintenanceWindows();
     if (windows.stream().anyMatch(window -> ring.isStable() || abortsEviction(window, ring))) {
       return Plan.propose(RingChanges.setMaintenance(ring, windows, nowUnixMillis));
@@ -224,8 +233,8 @@ public final class RingChanger {
       return Plan.propose(RingChanges.setCutoffs(ring, nextCutoffs));
     }
     Plan plan =
-        new Planner(ring, snapshot, copyChecks, blockedPlanCount)
-            .planStable(requests.getNamesToRemove(), membersToEvict);
+        new Planner(ring, snapshot, this::checkCopy, blockedPlanCount)
+            .planStable(requests.getNamesToRemove(), evictions.getDueMembers());
     Ring next = plan.ring();
     if (next == null || next.isStable()) {
       return plan;
@@ -233,6 +242,12 @@ public final class RingChanger {
       return Plan.waitFor("collecting the reports on cut-offs");
     }
     return checkRemoval(ring, next);
+  }
+
+  private Plan checkCopy(Member home, List<ReplicaSet> sets) {
+    return home.isJoining() && evictions.isRecovering(home, context.directory.getView())
+        ? Plan.blockOn(home.name() + " was DOWN a moment ago, and rejoins if it keeps running")
+        : copyChecks.checkCopy(home, sets);
   }
 
   /** Other changes add capacity or restore copies of live records, so cut-offs block none. */

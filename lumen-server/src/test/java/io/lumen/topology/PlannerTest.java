@@ -132,8 +132,8 @@ class PlannerTest {
             .findFirst()
             .orElseThrow();
     states.put((int) second.diskId() - 1, NodeState.DOWN);
-    plan(ring, DELAY_NANOS).ring().findCopiedSets().keySet().stream()
-        .filter(it -> !firstReceivers.contains(it))
+    ring.getMembers().stream()
+        .filter(it -> it.rack().equals(second.rack()) && !it.equals(second))
         .forEach(it -> states.put((int) it.diskId() - 1, NodeState.BUSY));
 
     assertThat(findEvicted(ring)).containsExactly("node-0");
@@ -174,7 +174,8 @@ class PlannerTest {
     ring.getMembers().forEach(member -> view.put(describe(member)));
     var snapshot =
         new ClusterSnapshot(ring, view.build(), elapsedNanos, new BackoffPolicy(), diskId -> true);
-    List<Member> due = evictions.findDueMembers(ring, view.build(), elapsedNanos, 0);
+    evictions.recordSample(ring, view.build(), elapsedNanos, 0);
+    List<Member> due = evictions.getDueMembers();
     return new Planner(ring, snapshot, Planner.CopyCheck.SKIP, 0).planStable(List.of(), due);
   }
 
@@ -191,6 +192,7 @@ class PlannerTest {
         0,
         TopologyReport.NONE,
         stateSinceNanos,
+        0,
         "",
         false,
         List.of());

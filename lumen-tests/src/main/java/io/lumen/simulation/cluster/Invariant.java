@@ -25,6 +25,7 @@ public enum Invariant {
   C4("a cut-off fails only if it cannot be kept"),
   C5("every day of a schedule gets its cut-off"),
   SAVED_VALUE("no other value of a version replaces the SAVED one, or is read"),
+  REPLACEMENT("a home that keeps failing to store its copies is evicted on time"),
   THIRD_COPY("a healthy home gets every copy without repair"),
 
   OUTCOME("SAVED, SUPERSEDED and CONFLICT mean what the interface says"),

@@ -78,6 +78,13 @@ public final class Operator {
     return repeatUntilEnd(FrameType.REMOVE, Frame.encodeText(node.getName()));
   }
 
+  /** The same for a maintenance window. */
+  CompletableFuture<String> setMaintenance(SimulatedNode node, long endUnixMillis) {
+    return repeatUntilEnd(
+        FrameType.SET_MAINTENANCE,
+        new ByteSink().putString(node.getName()).putLong(endUnixMillis).toBuffer());
+  }
+
   private CompletableFuture<String> repeatUntilEnd(FrameType type, ByteBuffer body) {
     var refusal = new CompletableFuture<String>();
     repeat(

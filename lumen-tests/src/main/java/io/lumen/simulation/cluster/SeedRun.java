@@ -89,6 +89,9 @@ public final class SeedRun {
   /** One seed in this many ends with a {@link LoadPhase}. */
   private static final int SEEDS_PER_LOAD_PHASE = 4;
 
+  /** Every seed with remainder 7 ends with a {@link ReplacementChecker}. */
+  private static final int REPLACEMENT_SEED_INTERVAL = 10;
+
   /** The result of a seed; {@code failure} is null if it passed. */
   public record Result(
       long seed, @Nullable Throwable failure, long traceHash, Map<String, Long> counters) {}
@@ -169,6 +172,10 @@ public final class SeedRun {
     try {
       run = new SeedRun(seed, isTraced);
       run.execute();
+      if (seed % REPLACEMENT_SEED_INTERVAL == 7) {
+        new ReplacementChecker(seed, isTraced).checkReplacement();
+        run.counters.put("replacements of failing homes", 1L);
+      }
     } catch (RuntimeException | AssertionError e) {
       failure = e;
     }

@@ -33,20 +33,22 @@ class StalledChangeTest extends RingChangeFixture {
     assertWithinSeconds(10, cluster::isStable);
   }
 
-  /** An expected failure: the blocked eviction is a known issue of the manual. */
   @Test
-  void smallReceiverBlocksEvictionUntilItGetsMemory() {
+  void largeNodeReceivesThePartitionsInPlaceOfASmallOne() {
     startCluster(1, 9, new ClusterSettings(Duration.ofSeconds(20), false));
     fillCluster(MEMORY_LIMIT_BYTES * 8 / 10);
     restartWithMemoryLimit(getNode(2), 8 * MEMORY_LIMIT_BYTES);
     SimulatedNode deadNode = getNode(8);
     deadNode.kill();
-    runForSeconds(80);
-    assertThat(getRing().getEpoch()).isEqualTo(1);
 
-    getNode(5).restartWithMemoryLimit(8 * MEMORY_LIMIT_BYTES);
+    assertWithinSeconds(40, () -> getRing().findMember(deadNode.getName()) == null);
 
-    assertWithinSeconds(660, () -> getRing().findMember(deadNode.getName()) == null);
+    // The uneven shares block no change in another rack.
+    SimulatedNode joiner = cluster.addNode("rack-0");
+    joiner.start();
+    assertWithinSeconds(20, () -> getRing().isStable() && cluster.isVotingInLatestRing(joiner));
+    deadNode.start();
+    assertWithinSeconds(20, cluster::isStable);
   }
 
   @Test

@@ -10,7 +10,9 @@ import io.lumen.simulation.ring.ChurnDriver.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -185,6 +187,41 @@ class TokenAllocatorTest {
     assertThat(Arrays.deepEquals(TokenAllocator.reallocate(owners, nodes), newOwners)).isTrue();
     assertThat(IntStream.range(0, Partitions.COUNT).filter(i -> owners[0][i] == newOwners[0][i]))
         .hasSizeGreaterThan(Partitions.COUNT / 3);
+  }
+
+  @Test
+  void keepsThePartitionsOfPinnedNodesAndRestoresTheBoundsAfterwards() {
+    SplittableRandom random = new SplittableRandom(SEED);
+    for (int ringIndex = 0; ringIndex < 20; ringIndex++) {
+      int size = random.nextInt(6, 60);
+      List<List<Long>> nodes = new ArrayList<>(createNodes(size, size, size));
+      long[][] owners = TokenAllocator.allocate(nodes, random.nextInt(1, 5));
+      for (int step = 0; step < 9; step++) {
+        List<Long> remaining = new ArrayList<>(nodes.get(step % 3));
+        remaining.remove(random.nextInt(remaining.size()));
+        nodes.set(step % 3, remaining);
+        double pinnedFraction = random.nextDouble();
+        Set<Long> pinned =
+            nodes.stream()
+                .flatMap(rackNodes -> rackNodes.stream().skip(1))
+                .filter(_ -> random.nextDouble() < pinnedFraction)
+                .collect(Collectors.toSet());
+        long[][] oldOwners = owners;
+        owners = TokenAllocator.reallocate(oldOwners, nodes, pinned);
+        for (int rack = 0; rack < 3; rack++) {
+          assertThat(nodes.get(rack))
+              .containsAll(LongStream.of(owners[rack]).distinct().boxed().toList());
+          assertThat(retainOwners(owners[rack], pinned))
+              .isEqualTo(retainOwners(oldOwners[rack], pinned));
+        }
+      }
+      assertBounds(
+          RingMetrics.measure(TokenAllocator.reallocate(owners, nodes), nodes), 3 * size - 9);
+    }
+  }
+
+  private static long[] retainOwners(long[] owners, Set<Long> diskIds) {
+    return LongStream.of(owners).map(diskId -> diskIds.contains(diskId) ? diskId : 0).toArray();
   }
 
   @Test
