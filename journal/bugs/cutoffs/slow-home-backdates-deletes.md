@@ -11,4 +11,4 @@ a stated clock is late by its transit time, or by a pause of the receiver, and w
 
 **Test.** `WriterTimeTest.homeWhoseClockIsBehindDoesNotBackdateADeletion`.
 
-**Cost.** If the clocks of two racks are ahead, the third now follows them. A slow home that knows only one other rack, after a restart beside a dead home, still uses its own clock.
+**Cost.** If the clocks of two racks are ahead, the third now follows them. A restart beside a dead home needed [a further fix](../restart/slow-clock-after-restart-beside-dead-home.md).

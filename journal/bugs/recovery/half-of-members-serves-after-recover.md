@@ -1,6 +1,6 @@
 # Half of the members serves its old ring after `recover`
 
-Status: open. 0.4.0 has it too.
+Status: fixed.
 
 **Found by** an independent tester (a model), on processes.
 
@@ -8,7 +8,9 @@ Status: open. 0.4.0 has it too.
 
 **Cause.** A lease needs a Paxos quorum, and the half that spans more racks is one. It sees only a crash of the others, as an [isolated majority](isolated-minority-serves-old-ring.md) does.
 
-**Not fixed.** The manual and the known issues now name this case. It is no proved limit, because no promise requires that half to serve. A lease could require a strict majority, but a node without a lease casts no Paxos vote.
-So the choice between an ordinary and a forced recovery would have to change too, or `recover` on that half would wait forever. That is from reading the code; it was not tried.
+**Fix.** Exactly half of the members is a quorum only if the other half is within one rack, which is the case that the tie rule was made for. That half has two homes of every partition, so it is the proved limit.
+Paxos and the lease keep one rule, so `recover` on any other half forces its epoch instead of waiting for votes. The new quorums are a subset of the old ones, so they intersect with those of 0.4.0.
 
-**Test.** `OpenBugsTest.isolatedHalfServesOldRing` shows it.
+**Cost.** If exactly half of the members fail, in two racks, the others stop serving when their leases expire, and change the ring only by `recover`. That was already so for half in three racks.
+
+**Test.** `RingLeaseTest.isolatedHalfStopsVotingBeforeARecoveryEnds` fails without the fix.

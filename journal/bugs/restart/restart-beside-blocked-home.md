@@ -37,3 +37,17 @@ the wait after a rollback that c0 did not witness.
 a0 stored it, the write was `SAVED`, and a0's disk was rolled back. Every node has the same state in both, so no heartbeat can distinguish them, and a vote in the second
 returns an old reading. A clean stop proves nothing, because a snapshot has its marker too. a0 would need c0's records, over a second replication protocol without replies.
 The wait is therefore intended. It ends when c0 is reachable or stopped, and a0's status names c0.
+
+## After 0.4.0
+
+Two parts of the remainder are fixed: a home [that the third home reaches](restart-at-blocked-address-does-not-vote.md), and one [that only its own rack hears](restart-beside-rack-only-home.md).
+
+What is left is a home that no co-replica reaches, that some node hears, and that has voted less than 12 s before the stop, or since. `OpenBugsTest.clockStepJustAfterOneWayPartitionBlocksWrites` shows it after a clock step.
+The two executions above differ only in the record that c0 holds, so these are the choices:
+
+| Choice | Result |
+|---|---|
+| Wait (kept) | The set is unavailable until c0 is reachable or stopped. |
+| Declare a node that receives nothing `DOWN`, or skip it | The attempt above: a stale read after a rollback. It would turn an outage into a wrong answer. |
+| Compare a digest or c0's witnessed commit in its heartbeats (by reasoning) | A digest differs whenever a write was in flight, so it helps only an idle cluster. The witnessed commit omits a0's commit of a write that a0 coordinated itself. |
+| c0 sends its changes in datagrams, unasked (not built) | Safe. It cannot learn what has arrived, so it must repeat everything since its co-replicas' last pulls: at the brief's load, nearly its whole table. |

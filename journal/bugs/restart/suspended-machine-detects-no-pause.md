@@ -14,6 +14,8 @@ Status: fixed.
 If all clocks step together, requests wait for that.
 
 **What remains.** A guest whose hypervisor stops both clocks has no signal until its time service steps the clock, a peer shows the later ring, or the rest of its lease has passed. Until then it has the state of a node that was never paused.
+No protocol removes that: two such homes have the same memory, clocks and messages as in an execution without a suspension, in which their third home has just stalled, and in which they must answer.
+`OpenBugsTest.suspendedHomesWithStoppedClocksServeOldRing` shows it.
 
 **Tests.** `RingLeaseTest.suspendedHomesDoNotVoteAfterARecovery` fails without the fix. `clusterVotesAgainAfterAllWallClocksStepForward` covers the cost.
 `WriterTimeTest.homeWhoseClockIsAheadRefusesWhatTheOthersRefuse` now waits 1 s after it has stepped the clock by a year; its assertions are unchanged.

@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
  * @param unixMillis a node's clock, or 0 from a client or release 0.3.0
  * @param admitsFurtherLinks in a reply: few handshakes wait at the sender, so a client need not
  *     defer its links to the sender's co-replicas
+ * @param medianUnixMillis the median of the three racks' clocks, or 0 if the sender lacks one
  */
 public record Hello(
     long clusterId,
@@ -32,7 +33,8 @@ public record Hello(
     int votingEpoch,
     WitnessedCommit witnessed,
     long unixMillis,
-    boolean admitsFurtherLinks) {
+    boolean admitsFurtherLinks,
+    long medianUnixMillis) {
   /** A commit that a run has reported as durable. */
   public record WitnessedCommit(long runId, long commit) {
     public static final WitnessedCommit NONE = new WitnessedCommit(0, 0);
@@ -61,7 +63,8 @@ public record Hello(
         votingEpoch,
         WitnessedCommit.NONE,
         0,
-        false);
+        false,
+        0);
   }
 
   public Hello withReceiver(long expectedDiskId, WitnessedCommit witnessedCommit) {
@@ -76,10 +79,11 @@ public record Hello(
         0,
         witnessedCommit,
         unixMillis,
-        admitsFurtherLinks);
+        admitsFurtherLinks,
+        medianUnixMillis);
   }
 
-  public Hello withClock(long nowMillis) {
+  public Hello withClock(long nowMillis, long medianMillis) {
     return new Hello(
         clusterId,
         diskId,
@@ -91,7 +95,8 @@ public record Hello(
         votingEpoch,
         witnessed,
         nowMillis,
-        admitsFurtherLinks);
+        admitsFurtherLinks,
+        medianMillis);
   }
 
   public Hello withFurtherLinks(boolean isAdmitted) {
@@ -106,7 +111,8 @@ public record Hello(
         votingEpoch,
         witnessed,
         unixMillis,
-        isAdmitted);
+        isAdmitted,
+        medianUnixMillis);
   }
 
   public static Hello forClient(long clusterId) {
@@ -140,7 +146,8 @@ public record Hello(
             ? new WitnessedCommit(source.getLong(), source.getLong())
             : WitnessedCommit.NONE,
         source.hasRemaining() ? source.getLong() : 0,
-        source.hasRemaining() && source.getBoolean());
+        source.hasRemaining() && source.getBoolean(),
+        source.hasRemaining() ? source.getLong() : 0);
   }
 
   public ByteBuffer encode() {
@@ -161,6 +168,7 @@ public record Hello(
         .putLong(witnessed.commit())
         .putLong(unixMillis)
         .putBoolean(admitsFurtherLinks)
+        .putLong(medianUnixMillis)
         .toBuffer();
   }
 }

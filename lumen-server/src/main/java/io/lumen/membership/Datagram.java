@@ -51,6 +51,7 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
   private static final int HEARTBEAT_WITH_DELETE_EPOCH = 11;
   private static final int LEASE_REQUEST = 12;
   private static final int LEASE_GRANT = 13;
+  private static final int PROBE_REPORT_WITH_VOTE_COUNT = 14;
 
   /** Decodes the header. It has no feature levels, so only the handshake compares them. */
   static Versions decodeVersions(ByteSource source) {
@@ -126,7 +127,13 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
       case SYNC_REQUEST ->
           new SyncRequest(Stream.generate(source::getInt).limit(NodeTable.BUCKET_COUNT).toList());
       case PROBE_REQUEST -> new ProbeRequest(source.getLong());
-      case PROBE_REPORT -> new ProbeReport(source.getLong(), source.getEnum(Evidence.values()));
+      case PROBE_REPORT, PROBE_REPORT_WITH_VOTE_COUNT ->
+          new ProbeReport(
+              source.getLong(),
+              source.getEnum(Evidence.values()),
+              type == PROBE_REPORT
+                  ? null
+                  : new VoteReport.Count(source.getLong(), source.getLong()));
       case WRONG_CLUSTER -> new WrongCluster();
       case REPORT_REQUEST -> new ReportRequest(source.getLong());
       case REPORT_ANSWER, REPORT_ANSWER_WITH_TIMING ->
@@ -172,10 +179,14 @@ record Datagram(long clusterId, int epoch, long durableCommit, NodeRecord sender
         request.bucketDigests().forEach(sink::putInt);
       }
       case ProbeRequest request -> sink.putByte(PROBE_REQUEST).putLong(request.subjectDiskId());
-      case ProbeReport report ->
-          sink.putByte(PROBE_REPORT)
-              .putLong(report.subjectDiskId())
-              .putByte(report.evidence().ordinal());
+      case ProbeReport report -> {
+        VoteReport.Count count = report.voteCount();
+        sink.putByte(count == null ? PROBE_REPORT : PROBE_REPORT_WITH_VOTE_COUNT);
+        sink.putLong(report.subjectDiskId()).putByte(report.evidence().ordinal());
+        if (count != null) {
+          sink.putLong(count.runId()).putLong(count.value());
+        }
+      }
       case LeaseRequest request -> sink.putByte(LEASE_REQUEST).putLong(request.requestId());
       case LeaseGrant grant -> sink.putByte(LEASE_GRANT).putLong(grant.requestId());
       case WrongCluster _ -> sink.putByte(WRONG_CLUSTER);

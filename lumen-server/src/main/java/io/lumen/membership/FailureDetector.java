@@ -7,6 +7,8 @@ import io.lumen.membership.Message.ProbeReport;
 import io.lumen.membership.Message.ProbeRequest;
 import io.lumen.membership.NodeRecord.Status;
 import io.lumen.network.Address;
+import io.lumen.protocol.Versions;
+import io.lumen.ring.Ring;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,17 +158,37 @@ final class FailureDetector {
             outbox.send(
                 requester.record.address(),
                 new ProbeReport(
-                    request.subjectDiskId(), observation.getEvidence(clock.getNanos())));
+                    request.subjectDiskId(),
+                    observation.getEvidence(clock.getNanos()),
+                    findRecentVoteCount(subject)));
     sendReport.run();
     if (!isHeard(subject)) {
       probeKernel(observation, sendReport);
     }
   }
 
+  private VoteReport.@Nullable Count findRecentVoteCount(Peer subject) {
+    Ring ring = localNode.getState().ring();
+    return ring != null
+            && ring.getFeatureLevel() >= Versions.LEVEL_5
+            && clock.getLastReadingNanos() - subject.voteCountNanos < getVoteCountLifetimeNanos()
+        ? subject.heartbeatVoteCount
+        : null;
+  }
+
+  private long getVoteCountLifetimeNanos() {
+    return 2 * config.heartbeatIntervalNanos();
+  }
+
   void onProbeReport(Peer helper, ProbeReport report) {
     Observation observation = findObservation(report.subjectDiskId());
     if (observation != null) {
       observation.recordReport(helper.record, report.evidence(), clock.getNanos());
+      if (report.voteCount() != null) {
+        long nowNanos = clock.getLastReadingNanos();
+        observation.peer.mergeVoteCount(
+            report.voteCount(), nowNanos, nowNanos + getVoteCountLifetimeNanos());
+      }
       evaluate(observation);
     }
   }

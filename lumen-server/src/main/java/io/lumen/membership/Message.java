@@ -2,6 +2,7 @@ package io.lumen.membership;
 
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The body of a {@link Datagram}. */
 sealed interface Message {
@@ -34,7 +35,11 @@ sealed interface Message {
   /** Asks the receiver to observe a node, and to report its evidence. */
   record ProbeRequest(long subjectDiskId) implements Message {}
 
-  record ProbeReport(long subjectDiskId, Evidence evidence) implements Message {}
+  /**
+   * {@code voteCount} is that of the subject's latest heartbeat, if recent, from feature level 5.
+   */
+  record ProbeReport(long subjectDiskId, Evidence evidence, VoteReport.@Nullable Count voteCount)
+      implements Message {}
 
   /** Answers a datagram of another cluster. Never answered. */
   record WrongCluster() implements Message {}

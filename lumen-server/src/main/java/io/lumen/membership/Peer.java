@@ -34,6 +34,11 @@ final class Peer {
   @Nullable Assessment assessment;
   @Nullable NodeInfo info;
   boolean hasDeferredVerdict;
+
+  /** The vote count of the latest heartbeat, and its arrival. A relayed count is not passed on. */
+  VoteReport.@Nullable Count heartbeatVoteCount;
+
+  long voteCountNanos;
   volatile double phi = Double.NaN;
   volatile @Nullable CopyComparison copyComparison;
   volatile @Nullable VoteReport voteReport;
@@ -53,11 +58,22 @@ final class Peer {
     this.record = record;
   }
 
-  /** Ignores the lower {@code voteCount} of a delayed heartbeat. */
+  /** Records the count of a heartbeat. */
   void recordVoteCount(long runId, long voteCount, long nowNanos) {
+    heartbeatVoteCount = new VoteReport.Count(runId, voteCount);
+    voteCountNanos = nowNanos;
+    mergeVoteCount(heartbeatVoteCount, nowNanos, nowNanos);
+  }
+
+  /** Ignores the lower {@code count} of a delayed datagram. */
+  void mergeVoteCount(VoteReport.Count count, long nowNanos, long relayExpiryNanos) {
     VoteReport known = voteReport;
-    if (known == null || known.count().runId() != runId || known.count().value() < voteCount) {
-      voteReport = new VoteReport(new VoteReport.Count(runId, voteCount), nowNanos);
+    if (known == null
+        || known.count().runId() != count.runId()
+        || known.count().value() < count.value()) {
+      voteReport = new VoteReport(count, nowNanos, relayExpiryNanos);
+    } else if (known.count().equals(count)) {
+      voteReport = new VoteReport(count, known.firstArrivalNanos(), relayExpiryNanos);
     }
   }
 

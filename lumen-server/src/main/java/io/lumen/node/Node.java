@@ -189,7 +189,7 @@ public final class Node implements StatusSource {
     router = createRouter(context, links, routerConfig, environment.random().split());
     keyCounter = new KeyCounter(router, routerConfig.timeoutNanos());
     forwarded = new ForwardedRequests(context, epochFence, router, routerConfig.maxQueuedBytes());
-    inactiveHomes = new InactiveHomes(context, membership);
+    inactiveHomes = new InactiveHomes(context, membership, KnownAddresses.load(store));
     catchUp =
         new CatchUp(
             context,
@@ -425,6 +425,7 @@ public final class Node implements StatusSource {
       context.watermarks.persist(ring);
       context.keyedWatermarks.persist(ring);
       witnesses.persist(ring);
+      context.clocks.storeLag();
       featureSupport.recordCommonLevel(ring);
       context.committer.requestCommit();
     }

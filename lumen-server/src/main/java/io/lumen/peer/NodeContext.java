@@ -56,7 +56,7 @@ public final class NodeContext {
     this.pacer = pacer;
     steps = new StepQueue(scheduler, store::getRecordCount, store.getScanThreadCount());
     deferredErasure = new DeferredErasure(store, currentRing);
-    clocks = new PeerClocks(scheduler);
+    clocks = new PeerClocks(scheduler, store);
     store.setArrivalClock(clocks::getArrivalUnixMillis);
     watermarks = new Watermarks(store, "watermarks");
     keyedWatermarks = new Watermarks(store, "keyed-watermarks");

@@ -140,7 +140,7 @@ public final class PeerLinks implements LinkOwner {
             0,
             context.getVersions(),
             votingEpoch)
-        .withClock(context.scheduler.getUnixMillis());
+        .withClock(context.scheduler.getUnixMillis(), context.clocks.getMedianUnixMillis());
   }
 
   @Override
@@ -177,6 +177,7 @@ public final class PeerLinks implements LinkOwner {
       link.close("its disk was rolled back");
     } else {
       recordClock(remote.diskId(), remote.unixMillis());
+      context.clocks.recordMedianClock(remote.medianUnixMillis());
       listener.onLinkEstablished(link);
     }
   }

@@ -28,13 +28,14 @@ public final class StartupCheck {
   private final VotingState voting;
   private final PeerLinks links;
 
-  /** Since when each witness has not answered although another one has, by disk ID. */
-  private final Map<Long, Long> silentSinceNanos = new HashMap<>();
+  /** For how long in total each witness has not answered while a home was connected, by disk ID. */
+  private final Map<Long, Long> silentNanos = new HashMap<>();
 
   /** A witness that stops after its answer is not awaited again. */
   private final Set<Long> answeredDiskIds = new HashSet<>();
 
   private long lastPollNanos;
+  private boolean hadHomeAtLastPoll;
 
   /** The last time at which no peer had shown a newer ring. */
   private long ringCurrentNanos;
@@ -90,7 +91,7 @@ public final class StartupCheck {
 
   /** Makes the next check ask every witness again. */
   public void discardAnswers() {
-    silentSinceNanos.clear();
+    silentNanos.clear();
     answeredDiskIds.clear();
     ringCurrentNanos = context.scheduler.getNanos();
   }
@@ -102,8 +103,9 @@ public final class StartupCheck {
    */
   public boolean pollWitnesses(Set<Long> homeDiskIds) {
     long nowNanos = context.scheduler.getNanos();
-    if (nowNanos - lastPollNanos > MAX_POLL_GAP_NANOS) {
-      silentSinceNanos.clear();
+    long pollGapNanos = nowNanos - lastPollNanos;
+    if (pollGapNanos > MAX_POLL_GAP_NANOS) {
+      silentNanos.clear();
     }
     lastPollNanos = nowNanos;
     Set<Long> diskIds = new LinkedHashSet<>(homeDiskIds);
@@ -113,16 +115,16 @@ public final class StartupCheck {
     List<Long> answered = diskIds.stream().filter(links::checkReachable).toList();
     answeredDiskIds.addAll(answered);
     boolean hasHomeAnswered = !Collections.disjoint(homeDiskIds, answered);
+    // Timeouts are suspended while no home is connected, because this node may be cut off.
+    long elapsedNanos = hasHomeAnswered && hadHomeAtLastPoll ? pollGapNanos : 0;
+    hadHomeAtLastPoll = hasHomeAnswered;
+    diskIds.removeAll(answeredDiskIds);
+    silentNanos.keySet().retainAll(diskIds);
     boolean isComplete = hasHomeAnswered;
     for (long diskId : diskIds) {
-      // A timeout runs from the first answer: before it, this node may simply be cut off.
-      if (!hasHomeAnswered || answeredDiskIds.contains(diskId)) {
-        silentSinceNanos.remove(diskId);
-      } else {
-        isComplete &=
-            nowNanos - silentSinceNanos.computeIfAbsent(diskId, unused -> nowNanos)
-                >= WITNESS_TIMEOUT_NANOS;
-      }
+      isComplete &=
+          silentNanos.merge(diskId, 0L, (total, _) -> total + elapsedNanos)
+              >= WITNESS_TIMEOUT_NANOS;
     }
     return isComplete;
   }

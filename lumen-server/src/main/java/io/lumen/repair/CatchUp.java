@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>After a start, it pulls from both other homes; once one is complete, it skips the other
- *       after 2 s without progress, unless that one is live and unreachable.
+ *       after 2 s without progress, unless that one is live and unreachable. It then gets that
+ *       one's records through the other ({@link IndirectPull}).
  *   <li>A new home pulls from two of the three old homes.
  *   <li>In a recovery, each remaining home pulls from all other members ({@link RecoverySources}).
  * </ul>
@@ -84,6 +85,9 @@ public final class CatchUp {
   private int plannedPartitionCount;
   private int copiedEpoch;
   private boolean isRetryScheduled;
+
+  /** When every round with a vote that this disk may have lost has ended. */
+  private long earlierVotesExpiryNanos;
 
   /** The tasks run concurrently with one step size, so the largest replica set sets their rate. */
   private long largestSetBytes;
@@ -179,6 +183,7 @@ public final class CatchUp {
     Ring ring = context.currentRing.getRing();
     if (ring == null || !voting.isVerified()) {
       copiedEpoch = 0;
+      earlierVotesExpiryNanos = context.scheduler.getNanos() + Link.REQUEST_TIMEOUT_NANOS;
       return;
     }
     for (ReplicaSet set : context.currentRing.getOwnSets()) {
@@ -286,7 +291,8 @@ public final class CatchUp {
     NodeInfo node = context.directory.getView().find(home.diskId());
     return node != null
         && node.state() != NodeState.DOWN
-        && !inactiveHomes.isInactive(home.diskId());
+        && !inactiveHomes.isInactive(home.diskId())
+        && !inactiveHomes.isReplaced(node);
   }
 
   private boolean isVerifying(Member home) {
@@ -334,6 +340,10 @@ public final class CatchUp {
     final List<Pull> pulls = new ArrayList<>();
     boolean isPulling = true;
     boolean hasReplacedSource;
+    @Nullable IndirectPull indirectPull;
+
+    /** The source whose records the other source had fetched before its present pull began. */
+    @Nullable Member indirectSource;
 
     /** The sources before each of which all pulls were complete or stalled. */
     int dueSourceCount;
@@ -403,6 +413,7 @@ public final class CatchUp {
         dueSourceCount++;
       }
       replaceSlowSource();
+      pollIndirectPull();
       if (pulls.size() < dueSourceCount || canUseSecondSource()) {
         if (usesDigests() && !pulls.isEmpty() && pulls.getFirst().getCompletedFraction() < 1) {
           skippedFraction = pulls.getFirst().getCompletedFraction();
@@ -425,6 +436,36 @@ public final class CatchUp {
                 resumePulls();
               }
             });
+      }
+    }
+
+    /**
+     * Gets the records of an awaited witness through the other source. Without a handshake, that
+     * witness does not invalidate this node's earlier votes, so their rounds must have ended.
+     */
+    void pollIndirectPull() {
+      List<Member> witnesses = findAwaitedWitnesses();
+      if (witnesses.size() != 1
+          || pulls.size() != 2
+          || indirectSource != null
+          || context.scheduler.getNanos() - earlierVotesExpiryNanos < 0) {
+        indirectPull = null;
+        return;
+      }
+      Member witness = witnesses.getFirst();
+      int otherIndex = 1 - sources.indexOf(witness);
+      Link link = pulls.get(otherIndex).getLink();
+      if (indirectPull == null) {
+        indirectPull =
+            new IndirectPull(link, replicaSet, witness.diskId(), hashKeySource.nextLong());
+      }
+      switch (indirectPull.pollState()) {
+        case RUNNING -> {}
+        case FAILED, DISK_FULL -> indirectPull = null;
+        case COMPLETE -> {
+          indirectSource = witness;
+          pulls.set(otherIndex, new Pull(context, replicaSet, link, this)).cancel();
+        }
       }
     }
 
@@ -627,6 +668,7 @@ public final class CatchUp {
           .filter(it -> !pulls.get(it).isComplete() && !hasHadTimeToAnswer(pulls.get(it).getLink()))
           .mapToObj(sources::get)
           .filter(source -> isGossipPending || isLiveWitness(source))
+          .filter(source -> !source.equals(indirectSource))
           .toList();
     }
 

@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 /**
  * Lets a full home replace one that is about to stop. It would refuse overwrites of the records
  * that it lacks, so it fetches those first, beyond its memory limit, as the catch-up after a
- * restart does.
+ * restart does. It also runs the {@link IndirectPull} of a restarted co-replica.
  *
  * <p>Invariant: a pull is COMPLETE only if it began after the first request of its check, and
  * stored every version of its source. Each repetition of the request resumes a pull that had to

@@ -60,7 +60,7 @@ public final class RingLease {
   private static final long STEP_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final int ATTEMPTS_PER_RENEWAL = 10;
 
-  /** After this many retry intervals, a few members of each burst are also asked over TCP. */
+  /** After this many retry intervals, each request is also sent over TCP, in smaller bursts. */
   private static final int UDP_ATTEMPT_COUNT = 3;
 
   private static final int TCP_BURST_SIZE = 8;
@@ -212,19 +212,20 @@ public final class RingLease {
     long timeoutNanos = Math.min(retryNanos, WINDOW_TIMEOUT_NANOS);
     long inFlightCount =
         pendingNodes.stream().filter(it -> getAgeNanos.applyAsLong(it) < timeoutNanos).count();
+    boolean usesTcp = nowNanos - current.startNanos >= UDP_ATTEMPT_COUNT * retryNanos;
     // Oldest first, so that the retries to silent members do not starve the other members.
     List<NodeInfo> dueNodes =
         pendingNodes.stream()
             .filter(it -> getAgeNanos.applyAsLong(it) >= retryNanos)
             .sorted(Comparator.comparingLong(getAgeNanos).reversed())
-            .limit(Math.max(0, WINDOW_SIZE - inFlightCount))
+            .limit(
+                Math.clamp(WINDOW_SIZE - inFlightCount, 0, usesTcp ? TCP_BURST_SIZE : WINDOW_SIZE))
             .toList();
     dueNodes.forEach(it -> current.sendNanosByDiskId.put(it.diskId(), nowNanos));
     List<Address> addresses = dueNodes.stream().map(NodeInfo::address).toList();
     membership.requestLease(addresses, current.startNanos);
-    if (!addresses.isEmpty() && nowNanos - current.startNanos >= UDP_ATTEMPT_COUNT * retryNanos) {
-      membership.requestLease(
-          addresses.stream().limit(TCP_BURST_SIZE).toList(), current.startNanos, tcpSender);
+    if (usesTcp && !addresses.isEmpty()) {
+      membership.requestLease(addresses, current.startNanos, tcpSender);
     }
   }
 

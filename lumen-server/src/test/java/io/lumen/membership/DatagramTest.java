@@ -121,7 +121,12 @@ class DatagramTest {
                 Stream.generate(() -> createRecord(random)).limit(random.nextInt(8)).toList()),
             createSyncRequest(random),
             new ProbeRequest(random.nextLong()),
-            new ProbeReport(random.nextLong(), selectConstant(Evidence.values(), random)),
+            new ProbeReport(
+                random.nextLong(),
+                selectConstant(Evidence.values(), random),
+                random.nextBoolean()
+                    ? null
+                    : new VoteReport.Count(random.nextLong(), random.nextLong())),
             new ReportRequest(random.nextLong()),
             createAnswer(random, "copying", random.nextInt(9)),
             new WrongCluster());

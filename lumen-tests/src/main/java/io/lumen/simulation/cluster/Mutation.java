@@ -38,7 +38,7 @@ public enum Mutation {
   RESP_READ_MISSES_EARLIER_WRITE("resp.OverlappedWrites", "recordWrite", null),
   RESP_READ_IGNORES_REJECTION("resp.OverlappedWrites", "isOutdated", 0),
   RESP_WRITE_PASSES_READ("resp.KeyOrder", "recordRead", 0),
-  ANY_HALF_OF_ACCEPTORS("topology.PaxosQuorum", "spansMoreRacks", 1),
+  ANY_HALF_OF_ACCEPTORS("topology.PaxosQuorum", "excludesOnlyOneRack", 1),
   NO_RECOVERY_RESERVE("repair.CatchUp$Task", "needsRecoveryReserve", 0),
   ONLY_CO_REPLICA_WITNESSES("peer.Witnesses", "canExchangeEvidence", 0),
   NO_PROGRESS_TIMEOUT("topology.CopyProgress", "isStalled", 0),

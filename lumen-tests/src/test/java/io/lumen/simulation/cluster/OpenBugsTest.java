@@ -87,6 +87,40 @@ class OpenBugsTest extends MemorySnapshotFixture {
         });
   }
 
+  /**
+   * The hypervisor stops both clocks of two homes, which a recovery gives up. In the control, their
+   * wall clocks advance.
+   */
+  @Test
+  void suspendedHomesWithStoppedClocksServeOldRing() {
+    assertBugShows(
+        isControl -> {
+          startSeededCluster(9);
+          saveRecords(createRecord(1, 1));
+          List<SimulatedNode> lostHomes = listHomes(KEY).subList(0, 2);
+          SimulatedNode survivor = listHomes(KEY).getLast();
+          isolateNodes(lostHomes);
+          lostHomes.forEach(home -> home.getProcess().pause());
+          long pauseUnixMillis = cluster.getSimulation().getUnixMillis();
+          runForSeconds(20);
+          for (int step = 0; step < 60 && !getRing().hasRecoveredSince(0); step++) {
+            cluster.getOperator().requestRecoveryStep(survivor);
+            runForSeconds(1);
+          }
+          runForSeconds(3);
+          client = survivor.getGateway();
+          saveRecords(createRecord(2, 1));
+
+          long pauseMillis = cluster.getSimulation().getUnixMillis() - pauseUnixMillis;
+          for (SimulatedNode home : lostHomes) {
+            home.getProcess().setClockOffsetMillis(isControl ? 0 : -pauseMillis);
+            home.getProcess().resumeFromSuspension();
+          }
+          client = lostHomes.getFirst().getGateway();
+          return readsSequenceBelow(2);
+        });
+  }
+
   /** The only witness of a rollback is DOWN. In the control, it runs. */
   @Test
   void rolledBackDiskVotesWhileItsWitnessIsDown() {
@@ -140,43 +174,6 @@ class OpenBugsTest extends MemorySnapshotFixture {
   }
 
   /**
-   * Three of six members, which span more racks than the others, are a Paxos quorum and keep their
-   * leases. In the control, one of them stops.
-   */
-  @Test
-  void isolatedHalfServesOldRing() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          for (String rack : List.of("rack-0", "rack-0", "rack-1")) {
-            cluster.addNode(rack).start();
-            cluster.waitUntilStable();
-          }
-          saveRecords(createRecord(1, 1));
-          List<SimulatedNode> homes = listHomes(KEY);
-          SimulatedNode survivor = homes.get(1);
-          SimulatedNode nonHome = survivor.equals(getNode(1)) ? getNode(5) : getNode(1);
-          SimulatedNode replacement = cluster.addNode("rack-2");
-          isolateNodes(List.of(homes.getFirst(), nonHome, homes.getLast()));
-          if (isControl) {
-            nonHome.kill();
-          }
-          replacement.start();
-          runForSeconds(20);
-          for (int step = 0; step < 60 && !getRing().hasRecoveredSince(0); step++) {
-            cluster.getOperator().requestRecoveryStep(survivor);
-            runForSeconds(1);
-          }
-          runForSeconds(3);
-          client = survivor.getGateway();
-          saveRecords(createRecord(2, 1));
-
-          client = homes.getFirst().getGateway();
-          return readsSequenceBelow(2);
-        });
-  }
-
-  /**
    * The only home that has a timed-out write is unreachable during a delete without a version. The
    * control has no partition, so the write is SAVED before the delete.
    */
@@ -222,64 +219,20 @@ class OpenBugsTest extends MemorySnapshotFixture {
         });
   }
 
-  /** One witness is stopped. In the control, the restarted node keeps its connections. */
+  /** In the control, the clock steps 12 s after the partition. */
   @Test
-  void connectionResetRestartsTheWitnessTimeout() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          getNode(2).kill();
-          getNode(0).kill();
-          getNode(0).start();
-          runForSeconds(1);
-          for (int index = 0; index < 50; index++) {
-            if (!isControl) {
-              getNode(0).getProcess().resetConnections();
-            }
-            cluster.getSimulation().runFor(MILLISECONDS.toNanos(10));
-          }
-          runForSeconds(1);
-          return !getNode(0).getNode().getVotingState().isVerified();
-        });
-  }
-
-  /** A node moves to an address that cannot reach one co-replica. In the control, it can. */
-  @Test
-  void restartAtABlockedAddressDoesNotVote() {
+  void clockStepJustAfterOneWayPartitionBlocksWrites() {
     assertBugShows(
         isControl -> {
           startSeededCluster(3);
           saveRecords(createRecord(1, 1));
-          Address address = cluster.createAddress("moved");
-          if (!isControl) {
-            cluster
-                .getNetwork()
-                .partitionOneWay(List.of(address), List.of(getNode(2).getAddress()));
-          }
-          getNode(0).moveTo(address);
-          getNode(0).start();
+          List<Address> blockedAddresses = List.of(getNode(2).getAddress());
+          cluster.getNetwork().partitionOneWay(cluster.getAddresses(), blockedAddresses);
+          runForSeconds(isControl ? 12 : 0);
+
+          getNode(0).setClockOffsetMillis(10_000);
           runForSeconds(70);
-          return getNode(0).getNode().getActivity().contains("waiting for a connection to node-2");
-        });
-  }
-
-  /** In the control, the third node keeps its disk. */
-  @Test
-  void restartOfAllNodesWaitsForAReplacedDisk() {
-    assertBugShows(
-        isControl -> {
-          startSeededCluster(3);
-          saveRecords(createRecord(1, 1));
-          cluster.getNodes().forEach(SimulatedNode::kill);
-          if (!isControl) {
-            getNode(2).getDisk().erase();
-          }
-          cluster.getNodes().forEach(SimulatedNode::start);
-          runForSeconds(7);
-          boolean isBlocked = !writeRecords(createRecord(2, 1)).contains(Outcome.SAVED);
-          runForSeconds(15);
-          saveRecords(createRecord(3, 1));
-          return isBlocked;
+          return !writeRecords(createRecord(2, 1)).contains(Outcome.SAVED);
         });
   }
 

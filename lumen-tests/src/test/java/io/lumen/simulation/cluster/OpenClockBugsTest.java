@@ -11,8 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Expected failures of two homes that cannot tell whose clock is wrong, after a restart beside a
- * dead home. Each passes while its bug exists. The control omits the restart.
+ * Expected failures of two homes that cannot tell whose clock is wrong, because it changed while
+ * both restarted beside a dead home. Each passes while its bug exists. In the control, only one
+ * restarts.
  */
 class OpenClockBugsTest extends RawRecordFixture {
   private static final byte[] KEY = (Meters.UNTRACKED_KEY_PREFIX + "timed").getBytes(UTF_8);
@@ -21,12 +22,14 @@ class OpenClockBugsTest extends RawRecordFixture {
   private Instant setClockBack(Duration lag, boolean isControl) {
     startCluster(3);
     getNode(2).kill();
+    getNode(0).kill();
     if (!isControl) {
-      getNode(0).kill();
-      getNode(0).start();
+      getNode(1).kill();
+      getNode(1).start();
     }
+    getNode(0).start();
     getNode(0).setClockOffsetMillis(-lag.toMillis());
-    runForSeconds(10);
+    runForSeconds(25);
     return Instant.ofEpochMilli(cluster.getSimulation().getUnixMillis());
   }
 

@@ -10,7 +10,10 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Status;
+import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +77,32 @@ class RingLeaseTest extends RecoveryFixture {
     runRecoveryUntil(survivor, () -> getRing().hasRecoveredSince(0));
 
     assertThat(homes).noneMatch(SimulatedNode::isVoting);
+  }
+
+  /** Three of six members are cut off, and span more racks than the others. */
+  @Test
+  void isolatedHalfStopsVotingBeforeARecoveryEnds() {
+    startCluster(3);
+    for (String rack : List.of("rack-0", "rack-0", "rack-1")) {
+      cluster.addNode(rack).start();
+      cluster.waitUntilStable();
+    }
+    saveRecords(createRecord(1));
+    List<SimulatedNode> homes = listHomes(KEY);
+    SimulatedNode survivor = homes.get(1);
+    SimulatedNode nonHome = survivor.equals(getNode(1)) ? getNode(5) : getNode(1);
+    SimulatedNode replacement = cluster.addNode("rack-2");
+    isolateNodes(List.of(homes.getFirst(), nonHome, homes.getLast()));
+    replacement.start();
+    runForSeconds(20);
+
+    runRecoveryUntil(survivor, () -> getRing().hasRecoveredSince(0));
+
+    runForSeconds(3);
+    client = survivor.getGateway();
+    saveRecords(createRecord(2));
+    client = homes.getFirst().getGateway();
+    assertRequestsFail();
   }
 
   /** The lost members have chosen an epoch, so they abandon their ring, and are not DOWN. */
@@ -188,6 +217,32 @@ class RingLeaseTest extends RecoveryFixture {
     runForSeconds(13);
 
     assertThat(datagramCountsByNanos.values()).contains(16).allMatch(count -> count < 32);
+  }
+
+  /**
+   * The node gets no datagram after its start. The 8 members that it asks first are live, but
+   * unreachable from it, and the other 8 are the rest of its majority.
+   */
+  @Test
+  void renewalAsksEveryMemberOverTcp() {
+    startCluster(17);
+    SimulatedNode node = getNode(0);
+    List<Member> members = new ArrayList<>(getRing().getMembers());
+    Collections.rotate(members, -Math.floorMod(node.getDiskId(), members.size()));
+    members.removeIf(it -> it.diskId() == node.getDiskId());
+    List<Address> unreachableAddresses =
+        members.stream()
+            .limit(8)
+            .map(it -> node.getContext().directory.findAddress(it.diskId()))
+            .toList();
+    node.kill();
+    cluster.getNetwork().partition(List.of(node.getAddress()), unreachableAddresses);
+    cluster.getNetwork().dropDatagrams((_, destination) -> destination.equals(node.getAddress()));
+    node.setSeeds(
+        cluster.getAddresses().stream().filter(it -> !unreachableAddresses.contains(it)).toList());
+    node.start();
+
+    assertWithinSeconds(5, () -> node.getNode().getVotingState().hasLease());
   }
 
   private void runRecoveryUntil(SimulatedNode node, BooleanSupplier condition) {

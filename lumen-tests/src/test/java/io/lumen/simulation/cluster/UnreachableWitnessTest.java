@@ -1,8 +1,14 @@
 package io.lumen.simulation.cluster;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.network.Address;
+import io.lumen.peer.VotingState;
+import io.lumen.protocol.FrameType;
+import io.lumen.protocol.Outcome;
+import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,20 +37,122 @@ class UnreachableWitnessTest extends RingChangeFixture {
    */
   @ParameterizedTest(name = "isCommitWitnessed={0}")
   @ValueSource(booleans = {true, false})
-  void rolledBackNodeDoesNotVoteUntilItReachesWitness(boolean isCommitWitnessed) {
+  void rolledBackNodeVotesOnlyWithTheRecordsOfTheWitness(boolean isCommitWitnessed) {
     long diskId = restartedNode.getDiskId();
     rollBackWritesThatThirdHomeMissed(isCommitWitnessed);
+    // The third home gets the witness's records neither by repair nor for the restarted node.
+    FrameRule rule =
+        cluster
+            .getNetwork()
+            .addRule(
+                FrameRule.rewriteFrames(
+                    thirdHome.getAddress(),
+                    witness.getAddress(),
+                    frame -> frame.type() == FrameType.GET_WATERMARK,
+                    CutoffScript::clearEpoch));
     breakLinkAndStart();
 
     assertThat(cluster.pollUntil(restartedNode::isVoting, SECONDS.toNanos(60))).isFalse();
-    assertThat(restartedNode.getDiskId()).isEqualTo(diskId);
     assertThat(restartedNode.getNode().getActivity())
         .contains("connection to " + witness.getName());
+
+    cluster.getNetwork().removeRule(rule);
+    assertWithinSeconds(5, restartedNode::isVoting);
+    assertThat(cluster.getMeters().getAll())
+        .allMatch(it -> cluster.getReplicas().getSequence(restartedNode, it) == it.lastSequence);
+    assertThat(restartedNode.getDiskId()).isEqualTo(diskId);
     assertAllMetersReadable();
 
     cluster.getNetwork().heal();
+    runForSeconds(15);
     cluster.waitUntilStable();
     assertThat(restartedNode.getDiskId() != diskId).isEqualTo(isCommitWitnessed);
+    assertAllMetersReadable();
+  }
+
+  /** The witness gets the write only after the third home has pulled from it. */
+  @Test
+  void lostVoteCompletesNoQuorumOnceTheRolledBackNodeVotes() {
+    var holds = new FrameHolds(cluster);
+    Gateway writer = cluster.addDirectClient();
+    List<Address> writerAddresses = List.of(writer.getAddress());
+    client = writer;
+    assertAllMetersWritable();
+    runForSeconds(5);
+    SimulatedDisk.Snapshot snapshot = restartedNode.getDisk().takeSnapshot();
+    holds.hold(writerAddresses, cluster.getAddresses(), FrameType.WRITE);
+    holds.hold(writerAddresses, List.of(thirdHome.getAddress()), FrameType.REPLICATE);
+    List<FrameRule> rules =
+        holds.hold(writerAddresses, List.of(witness.getAddress()), FrameType.REPLICATE);
+    Meter meter = cluster.getMeters().getAll().getFirst();
+    var outcomes = cluster.getRequests().write(writer, List.of(meter.createNextVersion(32)));
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(50));
+    assertThat(cluster.getReplicas().getSequence(restartedNode, meter))
+        .isEqualTo(meter.lastSequence);
+    cluster.getDurability().loseDisk(restartedNode, disk -> disk.restore(snapshot));
+    cluster.getNetwork().partition(writerAddresses, List.of(restartedNode.getAddress()));
+    breakLinkAndStart();
+
+    assertWithinSeconds(15, restartedNode::isVoting);
+    holds.release(rules);
+
+    assertThat(cluster.join(outcomes)).containsExactly(Outcome.TIMEOUT);
+  }
+
+  @Test
+  void nodeVotesAfterAMoveToAnAddressThatCannotReachTheWitness() {
+    Address address = cluster.createAddress("moved");
+    cluster.getNetwork().partitionOneWay(List.of(address), List.of(witness.getAddress()));
+    restartedNode.moveTo(address);
+    restartedNode.start();
+
+    assertWithinSeconds(15, restartedNode::isVoting);
+    assertAllMetersReadable();
+  }
+
+  @Test
+  void nodeVotesAfterAClockStepBesideABrokenLink() {
+    breakLink();
+    restartedNode.setClockOffsetMillis(10_000);
+    assertWithinSeconds(1, () -> !restartedNode.isVoting());
+
+    assertWithinSeconds(15, restartedNode::isVoting);
+    assertAllMetersReadable();
+  }
+
+  /** The node has no connection for 0.5 s, which does not count toward the timeout of 2 s. */
+  @Test
+  void connectionResetsOnlySuspendTheWitnessTimeout() {
+    witness.kill();
+    restartedNode.kill();
+    restartedNode.start();
+    runForSeconds(1);
+    for (int index = 0; index < 50; index++) {
+      restartedNode.getProcess().resetConnections();
+      cluster.getSimulation().runFor(MILLISECONDS.toNanos(10));
+    }
+    VotingState voting = restartedNode.getNode().getVotingState();
+
+    assertThat(cluster.pollUntil(voting::isVerified, MILLISECONDS.toNanos(800))).isFalse();
+    assertWithinSeconds(1, voting::isVerified);
+  }
+
+  /** Another disk with the witness's name shows a replacement only at the witness's address. */
+  @ParameterizedTest(name = "isSameAddress={0}")
+  @ValueSource(booleans = {true, false})
+  void restartOfAllNodesDoesNotWaitForAReplacedDisk(boolean isSameAddress) {
+    runForSeconds(2);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getDurability().loseDisk(witness, SimulatedDisk::erase);
+    if (!isSameAddress) {
+      witness.moveTo(cluster.createAddress("moved"));
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    runForSeconds(7);
+
+    assertThat(restartedNode.isVoting() && thirdHome.isVoting()).isEqualTo(isSameAddress);
+    cluster.waitUntilStable();
     assertAllMetersReadable();
   }
 
@@ -98,17 +206,14 @@ class UnreachableWitnessTest extends RingChangeFixture {
   }
 
   @Test
-  void nodesWaitForEachOtherIfBothRestart() {
+  void bothEndsOfTheLinkVoteAfterTheyRestart() {
     restartedNode.kill();
     witness.kill();
     breakLinkAndStart();
     witness.start();
 
-    runForSeconds(60);
-    assertThat(List.of(restartedNode, witness)).noneMatch(SimulatedNode::isVoting);
-
-    cluster.getNetwork().heal();
-    assertWithinSeconds(15, cluster::isStable);
+    assertWithinSeconds(15, () -> restartedNode.isVoting() && witness.isVoting());
+    assertAllMetersReadable();
   }
 
   @Test
@@ -184,9 +289,13 @@ class UnreachableWitnessTest extends RingChangeFixture {
   }
 
   private void breakLinkAndStart() {
+    breakLink();
+    restartedNode.start();
+  }
+
+  private void breakLink() {
     cluster
         .getNetwork()
         .partition(List.of(restartedNode.getAddress()), List.of(witness.getAddress()));
-    restartedNode.start();
   }
 }

@@ -113,10 +113,49 @@ class WriterTimeTest extends RawRecordFixture {
   /** Leaves node 0 with only the clock of node 1. */
   private void restartBesideADeadHome(int wrongNodeIndex, long clockOffsetHours) {
     getNode(2).kill();
-    getNode(0).kill();
-    getNode(0).start();
+    restartNodes(List.of(getNode(0), getNode(1)));
     getNode(wrongNodeIndex).setClockOffsetMillis(TimeUnit.HOURS.toMillis(clockOffsetHours));
+    runForSeconds(25);
+  }
+
+  private void restartNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::kill);
+    nodes.forEach(SimulatedNode::start);
+  }
+
+  /** Node 1 knows the clock of the dead home, and passes the median on through each restart. */
+  @ParameterizedTest(name = "wrongNodeIndex={0}, offsetSeconds={1}")
+  @CsvSource({"0, -45", "0, -172800", "1, -45", "1, 45"})
+  void restartsInTurnBesideADeadHomeKeepTheMedianClock(int wrongNodeIndex, long offsetSeconds) {
+    getNode(2).kill();
+    for (int index = 0; index < 3; index++) {
+      restartNodes(List.of(getNode(index % 2)));
+      assertWithinSeconds(10, getNode(index % 2)::isVoting);
+    }
+    getNode(wrongNodeIndex).setClockOffsetMillis(1000 * offsetSeconds);
     runForSeconds(10);
+
+    assertNodeZeroUsesCorrectTime();
+  }
+
+  @ParameterizedTest(name = "lagSeconds={0}")
+  @ValueSource(longs = {45, 172800})
+  void restartOfBothHomesBesideADeadOneKeepsTheLagOfAClock(long lagSeconds) {
+    getNode(0).setClockOffsetMillis(-1000 * lagSeconds);
+    runForSeconds(3);
+    getNode(2).kill();
+    restartNodes(List.of(getNode(0), getNode(1)));
+    runForSeconds(25);
+
+    assertNodeZeroUsesCorrectTime();
+  }
+
+  private void assertNodeZeroUsesCorrectTime() {
+    startSeconds = cluster.getSimulation().getUnixMillis() / 1000;
+    assertThat(writeRecords(createReading(0, 0, "a"))).containsExactly(SAVED);
+    saveRecords(new RecordList().addDeletion(KEY, 1));
+    assertThat(inspectRecord(getNode(0), KEY).getReceiveTime(0))
+        .isBetween(startSeconds - 1, startSeconds + 2);
   }
 
   @ParameterizedTest
