@@ -13,6 +13,6 @@ The homes then copy the missing ones from each other, as usual. Only those that 
 
 **Cost.** 1 KiB of metadata for each result, under a key that 0.4.0 ignores. A directory that waits for its admission keeps the results' memory.
 
-**What remains.** The digests of an older result are stored at the first start of this release. A directory keeps nothing if it has lost its identity file or its state of cut-offs, or if its node was evicted.
+**What remains.** The digests of an older result are stored at the first start of this release. Directories without their identity file or metadata, and evicted ones, needed [further fixes](recover-omits-returning-results.md).
 
 **Rejected.** Keeping results only if the log was never damaged. That is enough for a copied directory, but not for this report.

@@ -1,6 +1,6 @@
 # `recover` waited for a member that it did not name
 
-Status: fixed, but for one timeout that was seen once and not examined.
+Status: fixed.
 
 Found by an independent tester of the ring and health fixes (a model). A regression of 5d6f882, never released.
 
@@ -21,4 +21,15 @@ A home of the partition or a joining node is never named, because the recovery d
 **On processes.** The tester's script expects `recover` to succeed unaided, so it still fails. A copy that then stops the member and repeats the command ran once
 for each fault. Both messages named the member. The second `recover` ended 5 s (hung disk, SIGKILL) and 16 s (broken link, SIGTERM) after the stop, and all 1,000 keys were readable.
 
-**Open.** The tester saw once, on 6 nodes with the same faults, that `recover` times out at "agreeing on epoch 2", which names no node. That was not examined.
+## The timeout on 6 nodes
+
+The tester saw once, on 6 nodes with the same faults, that `recover` times out at "agreeing on epoch 2", which names no node. The simulator reproduces it with either fault.
+
+**Cause.** With two disks lost, the other four members are a bare majority, so Paxos needs the hung or unreachable one. That wait is right: the member is not `DOWN`, and the merge would need it too.
+
+**A second bug.** Beside a broken link, the seed then loses its lease, and tries to force the epoch. Each round of confirmations began by naming all members, and then only the silent one.
+The command takes any change of the text for progress, so by reading it would never have timed out.
+
+**Fix.** Both steps name the members that did not answer their last finished round, and the remedies.
+
+**Test.** Both cases of `RecoverySourceTest.recoveryNamesTheAcceptorThatDoesNotAnswer` fail without the fix.

@@ -13,7 +13,6 @@ Status: open.
 | TLS links never rekey. | BoringSSL does not do so by itself. |
 | Closed cut-offs can keep the table from taking new keys. | Nothing drops them for live writes. |
 | A Java future can stay incomplete after a full heap. A catch-up below 10 kB/s can time out. | See [the first](../client/dead-io-thread-not-replaced.md) and [the second](../replication/catch-up-never-ends-on-a-slow-link.md). |
-| `recover` [timed out once](../recovery/recover-blocked-by-hung-member.md) beside a hung member. | |
 | On 60 machines, [0.44% of the writes missed a copy](../../measurements/release-0.4.0-fleets.md). | |
 | One overload script's goodput fell by a quarter, restarts had 22 `OVERLOADED`, and 106 of 200 keys once lacked a third copy after 1 s. | |
 

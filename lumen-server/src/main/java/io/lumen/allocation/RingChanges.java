@@ -272,11 +272,19 @@ public final class RingChanges {
   /**
    * Returns {@code proposal} as an epoch that follows {@code parentEpoch} without Paxos. It counts
    * as a change of every partition, so the epoch fence rejects every request of another branch.
+   * Every unclosed cut-off fails.
    */
   public static Ring markForced(Ring proposal, int parentEpoch) {
+    return markForced(proposal, parentEpoch, false);
+  }
+
+  /** The same, but {@code keepsCutoffs} leaves the cut-offs unchanged. */
+  public static Ring markForced(Ring proposal, int parentEpoch, boolean keepsCutoffs) {
     var metadata = new MetadataBuilder(proposal);
     metadata.forcedEpochs.add(new ForcedEpoch(parentEpoch, proposal.getEpoch()));
-    failUnclosedCutoffs(metadata);
+    if (!keepsCutoffs) {
+      failUnclosedCutoffs(metadata);
+    }
     return changeAllPartitions(proposal, proposal.getEpoch(), metadata);
   }
 

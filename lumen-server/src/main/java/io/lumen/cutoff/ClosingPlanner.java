@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a cut-off is closed only if two homes of each replica set have reported its whole
  * result in the epoch before. Partitions that cannot get one fail no others. All else is policy,
- * and a new attempt is always safe.
+ * and a new attempt is safe, unless the old one is {@linkplain #findFinalPartitions final}.
  */
 final class ClosingPlanner {
   private final ReportPoller reports;
@@ -64,12 +64,35 @@ final class ClosingPlanner {
   }
 
   /** Returns the partitions that have no result, and too few votes to compute one. */
-  private static BitSet findLostPartitions(ReplicaSet set, Map<Member, Entry> entries) {
+  private BitSet findLostPartitions(ReplicaSet set, Map<Member, Entry> entries) {
     // A home that has not reported may vote.
     int minVoteCount = ReplicaSet.QUORUM_SIZE - (Ring.RACK_COUNT - entries.size());
-    return PartitionSets.intersect(
-        findHeldByFewer(set, entries.values(), Entry::resultPartitions, 1),
-        findHeldByFewer(set, entries.values(), Entry::votingPartitions, minVoteCount));
+    BitSet lost = findHeldByFewer(set, entries.values(), Entry::votingPartitions, minVoteCount);
+    if (entries.size() == Ring.RACK_COUNT) {
+      lost.or(findFinalPartitions(set, entries));
+    }
+    lost.and(findHeldByFewer(set, entries.values(), Entry::resultPartitions, 1));
+    return lost;
+  }
+
+  /**
+   * Returns the partitions whose attempts precede a forced epoch, and that clients may have read:
+   * the lost members may have chosen an epoch that closed the cut-off. Two homes then had each
+   * result, so two votes without one exclude that, but only until a new home has copied the votes.
+   */
+  private BitSet findFinalPartitions(ReplicaSet set, Map<Member, Entry> entries) {
+    var partitions = new BitSet();
+    for (Attempt attempt : cutoff.attempts()) {
+      if (ring.getMetadata().forcedEpochs().stream()
+          .anyMatch(it -> !it.isRecoveryEnd() && it.epoch() > attempt.epoch())) {
+        partitions.set(attempt.range().first(), attempt.range().last() + 1);
+      }
+    }
+    if (!partitions.isEmpty()
+        && !set.hasChangedSince(ring.getMetadata().forcedEpochs().getLast().epoch() + 1)) {
+      partitions.andNot(findHeldByFewer(set, entries.values(), Entry::resultPartitions, 1));
+    }
+    return partitions;
   }
 
   private Cutoff planLossOfResult() {
@@ -161,6 +184,7 @@ final class ClosingPlanner {
               : findUnassigned(set, entries);
       due.andNot(
           findHeldByFewer(set, entries.values(), Entry::votingPartitions, ReplicaSet.QUORUM_SIZE));
+      due.andNot(findFinalPartitions(set, entries));
       if (owners.size() >= ReplicaSet.QUORUM_SIZE) {
         assignPartitions(due, owners, attempts);
       }

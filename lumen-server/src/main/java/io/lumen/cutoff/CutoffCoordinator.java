@@ -25,7 +25,7 @@ public final class CutoffCoordinator {
   public CutoffCoordinator(NodeContext context, PeerLinks links) {
     this.context = context;
     this.links = links;
-    requests = new CutoffRequests(context.scheduler, context.store.getSpaces());
+    requests = new CutoffRequests(context.scheduler, context.store.getSpaces(), this::getPoller);
   }
 
   public CutoffRequests getRequests() {

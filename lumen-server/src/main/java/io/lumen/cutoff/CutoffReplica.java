@@ -13,14 +13,20 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Status;
 import io.lumen.ring.Cutoff;
+import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's work as a home of cut-offs. Each ring determines the {@link Transfer}s that are due, and
@@ -28,6 +34,8 @@ import java.util.function.IntSupplier;
  * journal/decisions/cutoffs.md. The event loop owns it.
  */
 public final class CutoffReplica {
+  private static final Logger LOG = LoggerFactory.getLogger(CutoffReplica.class);
+
   /** A transfer waits for each page, so a node with few replica sets runs several for each. */
   private static final int MAX_TRANSFER_PARTITIONS = 3000;
 
@@ -48,6 +56,9 @@ public final class CutoffReplica {
   private final List<Transfer> transfers = new ArrayList<>();
   private long stepCount;
   private int copyStepCount;
+
+  /** The homes that the log has named since this node last stored a page. */
+  private final Set<Member> loggedHomes = new HashSet<>();
 
   /**
    * @param liveCopiedEpoch gives the last joint epoch whose live records this node has copied
@@ -160,6 +171,7 @@ public final class CutoffReplica {
   }
 
   public void tick() {
+    cutoffs.dropResultsWithLiveRecords();
     Ring ring = context.currentRing.getRing();
     if (ring == null || cutoffs.getAll().isEmpty() || !voting.isVerified()) {
       return;
@@ -177,8 +189,17 @@ public final class CutoffReplica {
         transfer.resume();
       }
     }
+    for (Member home : findAwaitedHomes().toList()) {
+      if (loggedHomes.add(home)) {
+        LOG.warn("The closing of a cut-off waits for the records of a home: home={}", home.name());
+      }
+    }
     context.committer.requestCommit();
     environment.passListener().run();
+  }
+
+  private Stream<Member> findAwaitedHomes() {
+    return transfers.stream().flatMap(it -> it.findAwaitedHomes().stream()).distinct();
   }
 
   private boolean hasLiveRecords(Ring ring, ReplicaSet set) {
@@ -199,6 +220,9 @@ public final class CutoffReplica {
 
   private void countStep(Transfer transfer) {
     stepCount++;
+    if (findAwaitedHomes().findAny().isEmpty()) {
+      loggedHomes.clear();
+    }
     copyStepCount += transfer.isRequired ? 1 : 0;
   }
 
@@ -232,7 +256,10 @@ public final class CutoffReplica {
       call.reply(Status.NOT_VOTING);
     } else {
       futureTimeRepair.startPassIfDue();
-      ByteSink report = reports.createReport(stepCount).encode();
+      ByteSink report =
+          reports
+              .createReport(stepCount, findAwaitedHomes().map(Member::diskId).toList())
+              .encode(context.currentRing.getFeatureLevel());
       context.committer.runWhenFlushed(report, () -> call.reply(report.toBuffer()));
     }
   }

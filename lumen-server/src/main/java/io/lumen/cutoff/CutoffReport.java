@@ -2,15 +2,19 @@ package io.lumen.cutoff;
 
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Versions;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What a node has durably of the cut-offs of one epoch, and whether it could take another.
  *
  * @param highestTime at least the time of each of its live records, in Unix seconds
  * @param stepCount the pages that its run has stored
+ * @param awaitedDiskIds the homes whose pages its closing awaits; sent from feature level 5
  * @param entriesByTime one for each cut-off
  */
 record CutoffReport(
@@ -19,6 +23,7 @@ record CutoffReport(
     long highestTime,
     long stepCount,
     Capacity capacity,
+    List<Long> awaitedDiskIds,
     Map<Long, Entry> entriesByTime) {
 
   /**
@@ -58,10 +63,14 @@ record CutoffReport(
       String failureCause,
       Map<Integer, Long> readingCounts) {}
 
-  ByteSink encode() {
+  ByteSink encode(int featureLevel) {
     var sink = new ByteSink().putLong(runId).putLong(unixMillis).putLong(highestTime);
     sink.putLong(stepCount).putLong(capacity.copyMemoryBytes).putLong(capacity.freeMemoryBytes);
     sink.putInt(capacity.diskCopyCount);
+    if (featureLevel >= Versions.LEVEL_5) {
+      sink.putInt(awaitedDiskIds.size());
+      awaitedDiskIds.forEach(sink::putLong);
+    }
     entriesByTime.forEach(
         (time, entry) -> {
           sink.putLong(time).putBytes(entry.votingPartitions.toByteArray());
@@ -74,13 +83,16 @@ record CutoffReport(
     return sink;
   }
 
-  static CutoffReport decode(ByteSource source) {
+  static CutoffReport decode(ByteSource source, int featureLevel) {
     return new CutoffReport(
         source.getLong(),
         source.getLong(),
         source.getLong(),
         source.getLong(),
         new Capacity(source.getLong(), source.getLong(), source.getInt()),
+        Stream.generate(source::getLong)
+            .limit(featureLevel >= Versions.LEVEL_5 ? source.getCount() : 0)
+            .toList(),
         decodeEntries(source));
   }
 

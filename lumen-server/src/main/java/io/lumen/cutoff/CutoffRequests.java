@@ -5,13 +5,17 @@ import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffList;
 import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffSchedule;
+import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.storage.KeySpace;
 import io.lumen.storage.KeySpaces;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of cut-offs that operators are waiting for. Commands repeat their requests. */
@@ -39,7 +43,19 @@ public final class CutoffRequests {
   private final KeySpaces spaces;
   private final Map<CutoffRequest, Pending> requests = new LinkedHashMap<>();
 
-  CutoffRequests(Scheduler scheduler, KeySpaces spaces) {
+  private final Function<Ring, ReportPoller> pollerProvider;
+
+  /**
+   * The latest request that was described, and the homes that it waits for. They outlast an epoch,
+   * because a command takes any change of its wait reason for progress.
+   */
+  private @Nullable CutoffRequest describedRequest;
+
+  private List<Member> awaitedHomes = List.of();
+
+  CutoffRequests(
+      Scheduler scheduler, KeySpaces spaces, Function<Ring, ReportPoller> pollerProvider) {
+    this.pollerProvider = pollerProvider;
     this.spaces = spaces;
     this.scheduler = scheduler;
   }
@@ -65,12 +81,30 @@ public final class CutoffRequests {
       return "waiting for the end of the ring change of epoch " + ring.getEpoch();
     }
     return switch (request.kind()) {
-      case CREATE, SCHEDULE -> "checking the capacity of two homes of each partition";
+      case CREATE, SCHEDULE ->
+          "checking the capacity of two homes of each partition"
+              + describeAwaitedHomes(request, ring);
       case CLOSE ->
           "storing the result on two homes of each partition; the seed has %d records"
-              .formatted(countResultRecords(ring.getCutoffs().findCutoff(request.time())));
+                  .formatted(countResultRecords(ring.getCutoffs().findCutoff(request.time())))
+              + describeAwaitedHomes(request, ring);
       case DROP -> "agreeing on the next epoch";
     };
+  }
+
+  private String describeAwaitedHomes(CutoffRequest request, Ring ring) {
+    ReportPoller reports = pollerProvider.apply(ring);
+    reports.pollActively();
+    awaitedHomes =
+        Objects.requireNonNullElse(
+            reports.findAwaitedHomes(),
+            request.equals(describedRequest) ? awaitedHomes : List.of());
+    describedRequest = request;
+    return awaitedHomes.isEmpty()
+        ? ""
+        : awaitedHomes.stream()
+            .map(Member::name)
+            .collect(Collectors.joining(", ", "; waiting for an answer from ", ""));
   }
 
   private long countResultRecords(@Nullable Cutoff cutoff) {

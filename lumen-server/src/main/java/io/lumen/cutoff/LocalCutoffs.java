@@ -72,7 +72,7 @@ final class LocalCutoffs {
       }
       retainCutoffs(entries);
       if (isMember()) {
-        adoptEntries(entries);
+        adoptEntries(entries, ring.getKind() == Ring.Kind.RECOVERY);
       }
       diskId = context.getDiskId();
       epoch = ring.getEpoch();
@@ -90,15 +90,30 @@ final class LocalCutoffs {
 
   /**
    * Open answers count only under their disk ID, because they may be rolled back. A final result
-   * never changes, so it also counts for the successor of a member's disk, which may have the last
-   * copy. The caller drops the spaces of the removed cut-offs.
+   * never changes, so any directory that may return keeps it: a recovery may need that copy. The
+   * caller drops the spaces of the removed cut-offs.
    */
   private void retainIntactResults(Ring ring) {
-    boolean isSuccessor =
-        context.store.getFormerDiskIds().stream().anyMatch(it -> ring.findMember(it) != null);
-    cutoffs = cutoffs.stream().filter(it -> isSuccessor && it.cutoff.hasResult()).toList();
+    boolean mayReturn = !ring.wasRemoved(context.getDiskId());
+    cutoffs = cutoffs.stream().filter(it -> mayReturn && it.cutoff.hasResult()).toList();
     for (LocalCutoff local : cutoffs) {
       local.retainOnlyResults(digests.findIntactPartitions(local), spaces);
+    }
+  }
+
+  /**
+   * Outside the ring, drops the results once the homes' answers have allowed that for live records.
+   */
+  void dropResultsWithLiveRecords() {
+    Ring ring = context.currentRing.getRing();
+    if (ring != null
+        && !isMember()
+        && !mayDeclareMove(ring)
+        && context.store.getRecordCount() == 0
+        && !context.hasMemberWithOwnName()
+        && retainCutoffs(List.of())) {
+      storeState();
+      context.committer.requestCommit();
     }
   }
 
@@ -124,7 +139,8 @@ final class LocalCutoffs {
     return cutoffs.size() < previousCount;
   }
 
-  private void adoptEntries(List<Cutoff> entries) {
+  /** In a recovery, a joining node is a source of final results, whichever partitions it takes. */
+  private void adoptEntries(List<Cutoff> entries, boolean isRecovery) {
     List<LocalCutoff> retained = cutoffs;
     BitSet ownPartitions = findOwnPartitions(_ -> true);
     BitSet oldHomePartitions = findOwnPartitions(this::isOldHome);
@@ -135,7 +151,11 @@ final class LocalCutoffs {
               .filter(it -> isSame(it, entry))
               .findFirst()
               .orElseGet(() -> learnCutoff(entry, oldHomePartitions));
-      local.adoptEntry(entry, ownPartitions, oldHomePartitions, spaces);
+      var keptPartitions = (BitSet) ownPartitions.clone();
+      if (isRecovery && entry.hasResult()) {
+        keptPartitions.or(local.resultPartitions);
+      }
+      local.adoptEntry(entry, keptPartitions, oldHomePartitions, spaces);
       cutoffs.add(local);
     }
   }

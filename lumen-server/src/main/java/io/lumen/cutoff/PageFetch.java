@@ -105,6 +105,11 @@ final class PageFetch {
     return pages;
   }
 
+  /** Returns the sources that have not answered, if the fetch is overdue. */
+  List<Member> findOverdueSources() {
+    return sources.stream().filter(source -> isOverdue() && !pages.containsKey(source)).toList();
+  }
+
   /** Returns whether every source has answered, or is not known to run. */
   boolean isSettled() {
     return sources.stream().allMatch(source -> pages.containsKey(source) || !isRunning(source));

@@ -10,6 +10,7 @@ import io.lumen.storage.Admission.Purpose;
 import io.lumen.storage.KeySpace;
 import io.lumen.storage.RecordStore;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Describes this node's {@link LocalCutoffs}. */
@@ -28,7 +29,7 @@ final class ReportBuilder {
   }
 
   /** The report shares the bit sets of the cut-offs, so encode it at once. */
-  CutoffReport createReport(long stepCount) {
+  CutoffReport createReport(long stepCount, List<Long> awaitedDiskIds) {
     Map<Long, CutoffReport.Entry> entries = new LinkedHashMap<>();
     for (LocalCutoff local : cutoffs.getAll()) {
       entries.put(
@@ -49,6 +50,7 @@ final class ReportBuilder {
         store.getHighestTime().getUnixSeconds(),
         stepCount,
         measureCapacity(),
+        awaitedDiskIds,
         entries);
   }
 

@@ -13,9 +13,12 @@ import io.lumen.protocol.Status;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -120,7 +123,8 @@ final class ReportPoller {
     poll.isUnreachable = reply == null;
     poll.report = null;
     if (reply != null && reply.status() == Status.OK) {
-      CutoffReport report = CutoffReport.decode(new ByteSource(reply.body()));
+      CutoffReport report =
+          CutoffReport.decode(new ByteSource(reply.body()), ring.getFeatureLevel());
       poll.report = report;
       poll.reportNanos = context.scheduler.getNanos();
       if (report.stepCount() != poll.stepCount) {
@@ -144,6 +148,29 @@ final class ReportPoller {
                         .filter(report -> report != null && filter.test(report))
                         .count()
                     >= ReplicaSet.QUORUM_SIZE);
+  }
+
+  /**
+   * Returns the homes that a closing awaits, and the silent ones of each replica set without a
+   * quorum of reports. Returns null until active polling has lasted long enough to tell.
+   */
+  @Nullable List<Member> findAwaitedHomes() {
+    if (context.scheduler.getNanos() - activeSinceNanos
+        < REPLY_WAIT_NANOS + PageFetch.OVERDUE_NANOS) {
+      return null;
+    }
+    Set<Long> diskIds = new HashSet<>();
+    for (ReplicaSet set : ring.getReplicaSets()) {
+      List<Member> silent = set.homes().stream().filter(it -> findReport(it) == null).toList();
+      if (set.homes().size() - silent.size() < ReplicaSet.QUORUM_SIZE) {
+        silent.forEach(home -> diskIds.add(home.diskId()));
+      }
+    }
+    polls.values().stream()
+        .map(poll -> poll.report)
+        .filter(Objects::nonNull)
+        .forEach(report -> diskIds.addAll(report.awaitedDiskIds()));
+    return ring.getMembers().stream().filter(it -> diskIds.contains(it.diskId())).toList();
   }
 
   /** Returns the entries for a cut-off, by home, of those homes that have reported. */

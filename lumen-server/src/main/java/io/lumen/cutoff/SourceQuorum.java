@@ -8,6 +8,8 @@ import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Decides which homes a {@link Transfer} asks for a page, and whose pages suffice. */
 final class SourceQuorum {
@@ -33,8 +35,13 @@ final class SourceQuorum {
     this.local = local;
     this.kind = kind;
     this.isRequired = isRequired;
+    Ring ring = Objects.requireNonNull(context.currentRing.getRing());
+    // A directory that joins in a recovery may have the last copy of a final result.
+    boolean asksJoiners = isRequired && ring.getKind() == Ring.Kind.RECOVERY;
     allSources =
-        set.homes().subList(0, Ring.RACK_COUNT).stream()
+        Stream.concat(
+                set.homes().stream().limit(Ring.RACK_COUNT),
+                ring.getMembers().stream().filter(it -> asksJoiners && it.isJoining()))
             .filter(home -> home.transition() != Member.Transition.LOST)
             .filter(home -> kind == Kind.COMPUTE_RESULT || home.diskId() != context.getDiskId())
             .toList();

@@ -8,6 +8,7 @@ import io.lumen.protocol.Frame;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Positions;
 import io.lumen.protocol.Versions;
+import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.storage.Admission.Purpose;
@@ -110,6 +111,16 @@ final class Transfer {
   /** Returns whether it is a refresh that has not ended, and whose sources answer. */
   boolean isRefreshProgressing() {
     return kind == Kind.REFRESH_OPEN && !hasFinishedPass && (fetch == null || !fetch.isOverdue());
+  }
+
+  /** Returns the homes whose overdue pages delay a closing. A copy needs no particular DOWN one. */
+  List<Member> findAwaitedHomes() {
+    if (fetch == null || kind.fillsOpenSpace() || !local.cutoff.isUnclosed()) {
+      return List.of();
+    }
+    return fetch.findOverdueSources().stream()
+        .filter(it -> kind == Kind.COMPUTE_RESULT || !context.directory.isDown(it.diskId()))
+        .toList();
   }
 
   void cancel() {

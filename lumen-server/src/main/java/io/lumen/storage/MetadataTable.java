@@ -3,13 +3,22 @@ package io.lumen.storage;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The latest value of each of a few named keys. A changed value joins the next commit. */
+/**
+ * The latest value of each of a few named keys. A changed value joins the next commit.
+ *
+ * <p>The values of a commit with the state of cut-offs are repeated in the following commit, if
+ * there is one. Otherwise damage to that one commit would make the records of all cut-offs
+ * unusable.
+ */
 final class MetadataTable {
   private static final long DIRTY = Long.MAX_VALUE;
+  private static final String CUTOFF_KEY_PREFIX = "cutoff";
 
   private static final class Value {
     final byte[] bytes;
@@ -24,6 +33,10 @@ final class MetadataTable {
   }
 
   private final Map<String, Value> values = new TreeMap<>();
+
+  /** The keys whose values the next commit repeats. */
+  private Set<String> repeatedKeys = Set.of();
+
   private long valueBytes;
   private boolean isDirty;
 
@@ -56,17 +69,25 @@ final class MetadataTable {
   }
 
   void appendDirtyValues(CommitBuffer buffer, long commit) {
-    if (!isDirty) {
+    if (!isDirty && repeatedKeys.isEmpty()) {
       return;
     }
+    Set<String> dirtyKeys = new HashSet<>();
     ByteSink sink = new ByteSink();
     values.forEach(
         (key, value) -> {
           if (value.commit == DIRTY) {
-            sink.putString(key).putBytes(value.bytes);
+            dirtyKeys.add(key);
             value.commit = commit;
           }
+          if (dirtyKeys.contains(key) || repeatedKeys.contains(key)) {
+            sink.putString(key).putBytes(value.bytes);
+          }
         });
+    repeatedKeys =
+        dirtyKeys.stream().anyMatch(key -> key.startsWith(CUTOFF_KEY_PREFIX))
+            ? dirtyKeys
+            : Set.of();
     buffer.append(sink.getBuffer(), 0, sink.getSize());
     isDirty = false;
   }

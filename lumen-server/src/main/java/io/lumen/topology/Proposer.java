@@ -40,6 +40,11 @@ final class Proposer {
   private long busyUntilNanos;
   private long attemptStartNanos;
 
+  /** The acceptors that have not answered the latest phase. */
+  private Set<Member> pendingAcceptors = Set.of();
+
+  private List<Member> silentAcceptors = List.of();
+
   /** The attempts for this epoch that were unfinished at their timeout. Each doubles the next. */
   private int expiredAttemptCount;
 
@@ -56,7 +61,14 @@ final class Proposer {
     return context.scheduler.getNanos() - busyUntilNanos < 0;
   }
 
+  /** Returns the acceptors whose answers the previous attempt for this epoch lacked. */
+  List<Member> getSilentAcceptors() {
+    return silentAcceptors;
+  }
+
   void onRingChanged() {
+    pendingAcceptors = Set.of();
+    silentAcceptors = List.of();
     expiredAttemptCount = 0;
     phase = null;
     busyUntilNanos = context.scheduler.getNanos();
@@ -64,6 +76,7 @@ final class Proposer {
 
   void proposeRing(Ring current, Ring next) {
     List<Member> acceptors = current.getAcceptors();
+    silentAcceptors = acceptors.stream().filter(pendingAcceptors::contains).toList();
     attemptStartNanos = context.scheduler.getNanos();
     expiredAttemptCount += phase == null ? 0 : 1;
     busyUntilNanos =
@@ -85,6 +98,7 @@ final class Proposer {
     long ringBallot;
     final Set<Member> granted = new HashSet<>();
     final Set<Member> failed = new HashSet<>();
+    final Set<Member> pending = new HashSet<>();
 
     Phase(FrameType type, List<Member> acceptors, int epoch, long ballot, byte[] ring) {
       this.type = type;
@@ -96,6 +110,8 @@ final class Proposer {
 
     void start() {
       phase = this;
+      pending.addAll(acceptors);
+      pendingAcceptors = pending;
       var request = new ByteSink().putInt(epoch).putLong(ballot);
       ByteBuffer body = (type == FrameType.ACCEPT ? request.putBytes(ring) : request).toBuffer();
       for (Member acceptor : acceptors) {
@@ -104,6 +120,9 @@ final class Proposer {
     }
 
     void handleReply(Member acceptor, @Nullable Frame reply) {
+      if (reply != null && reply.status() == Status.OK) {
+        pending.remove(acceptor);
+      }
       if (phase != this) {
         return;
       }

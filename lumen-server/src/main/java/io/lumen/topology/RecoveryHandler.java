@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +57,9 @@ final class RecoveryHandler {
   private final OperatorRequests requests;
   private final RecordSurvey survey;
   private @Nullable Confirmation confirmation;
+
+  /** The members that did not answer the round before {@link #confirmation}. */
+  private List<Member> unconfirmedMembers = List.of();
 
   /** The {@link BlockedRecovery} clause of the latest step, or an empty string. */
   private String blockedClause = "";
@@ -219,7 +223,7 @@ final class RecoveryHandler {
     if (!proposer.isBusy()) {
       proposer.proposeRing(ring, next);
     }
-    return "agreeing on epoch " + epoch;
+    return describeSilence("agreeing on epoch " + epoch, proposer.getSilentAcceptors(), snapshot);
   }
 
   /**
@@ -288,12 +292,46 @@ final class RecoveryHandler {
   private String forceEpoch(Ring parent, Ring next, ClusterSnapshot snapshot) {
     Confirmation running = confirmation;
     if (running == null || !running.isValid()) {
-      running = new Confirmation(parent, RingChanges.markForced(next, parent.getEpoch()), snapshot);
+      unconfirmedMembers =
+          running != null && running.parent.getEpoch() == parent.getEpoch()
+              ? List.copyOf(running.pendingMembers)
+              : List.of();
+      Ring forced = RingChanges.markForced(next, parent.getEpoch(), keepsCutoffs(parent, snapshot));
+      running = new Confirmation(parent, forced, snapshot);
       confirmation = running;
       running.sendRequests();
     }
-    return "waiting for %s to confirm epoch %d"
-        .formatted(ClusterSnapshot.joinNames(running.pendingMembers), parent.getEpoch());
+    return describeSilence("confirming epoch " + parent.getEpoch(), unconfirmedMembers, snapshot);
+  }
+
+  /**
+   * Names the members that have not answered in the last finished round. Those of the running round
+   * would keep changing, which the command takes for progress.
+   */
+  private static String describeSilence(
+      String step, List<Member> silent, ClusterSnapshot snapshot) {
+    List<Member> awaited = silent.stream().filter(it -> !snapshot.isGone(it, 0)).toList();
+    return awaited.isEmpty()
+        ? step
+        : "%s, with no answer from %s; check its disk and network, use another seed, or stop it"
+            .formatted(step, ClusterSnapshot.joinNames(awaited));
+  }
+
+  /**
+   * Returns whether a replica set has a quorum among the members that confirm {@code parent}. The
+   * others can then neither move that set nor close a cut-off, except with the attempts that {@code
+   * parent} has. A node of release 0.4.0 could replace those.
+   */
+  private static boolean keepsCutoffs(Ring parent, ClusterSnapshot snapshot) {
+    return parent.getFeatureLevel() >= Versions.LEVEL_5
+        && parent.getReplicaSets().stream()
+            .anyMatch(
+                set ->
+                    set.isQuorum(
+                        IntStream.range(0, set.homes().size())
+                            .filter(index -> !snapshot.isGone(set.homes().get(index), 0))
+                            .map(index -> 1 << index)
+                            .sum()));
   }
 
   /** One round of requests to the live members of a ring that is about to be forced. */

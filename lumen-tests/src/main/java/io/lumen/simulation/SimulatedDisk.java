@@ -216,10 +216,17 @@ public final class SimulatedDisk {
 
   /** Flips a bit of every occurrence of {@code bytes} in the files, and returns their number. */
   public int corruptOccurrences(byte[] bytes) {
+    return corruptOccurrences(bytes, Integer.MAX_VALUE);
+  }
+
+  /** The same for the first {@code maxCount} occurrences. */
+  public int corruptOccurrences(byte[] bytes, int maxCount) {
     crash(1);
     int count = 0;
     for (SimulatedFile file : files.values()) {
-      for (long offset = file.findBytes(bytes); offset >= 0; offset = file.findBytes(bytes)) {
+      for (long offset = file.findBytes(bytes);
+          offset >= 0 && count < maxCount;
+          offset = file.findBytes(bytes)) {
         file.flipBit(offset, 0);
         count++;
       }

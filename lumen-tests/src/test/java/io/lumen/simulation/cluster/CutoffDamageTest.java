@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** A closed cut-off whose homes take new disk IDs, because their logs are damaged or copied. */
 class CutoffDamageTest {
   private static final int KEY_COUNT = 5000;
+  private static final byte[] DIGESTS_KEY = toBytes("cutoff-digests");
 
   private final CutoffScript script = new CutoffScript();
   private Map<String, String> expected;
@@ -67,6 +68,43 @@ class CutoffDamageTest {
 
     script.c.powerOff();
     assertThat(script.scan("*")).isEqualTo(expected);
+  }
+
+  @Test
+  void recoveryKeepsTheResultOfADirectoryWithoutItsIdentityFile() {
+    eraseOtherHomes();
+    script.cluster.getDurability().loseDisk(script.c, disk -> disk.deleteFile("identity"));
+
+    recoverCluster();
+
+    script.c.powerOff();
+    assertThat(script.scan("*")).isEqualTo(expected);
+  }
+
+  @Test
+  void recoveryKeepsTheResultIfOneCommitWithItsDigestsIsDamaged() {
+    eraseOtherHomes();
+    script.cluster.getDurability().loseDisk(script.c, CutoffDamageTest::damageFirstDigests);
+
+    recoverCluster();
+
+    script.c.powerOff();
+    assertThat(script.scan("*")).isEqualTo(expected);
+  }
+
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void recoveryLosesTheResultIfEveryCommitWithItsDigestsIsDamaged() {
+    eraseOtherHomes();
+    script.cluster.getDurability().loseDisk(script.c, disk -> disk.corruptOccurrences(DIGESTS_KEY));
+
+    recoverCluster();
+
+    assertThat(script.getCutoff().hasResult()).isFalse();
+  }
+
+  private static void damageFirstDigests(SimulatedDisk disk) {
+    assertThat(disk.corruptOccurrences(DIGESTS_KEY, 1)).isEqualTo(1);
   }
 
   @Test

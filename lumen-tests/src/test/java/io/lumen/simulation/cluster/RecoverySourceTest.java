@@ -3,6 +3,7 @@ package io.lumen.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.network.Link;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.ring.Member;
@@ -12,6 +13,7 @@ import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -177,6 +179,43 @@ class RecoverySourceTest extends RawRecordFixture {
     cluster.getOperator().recover();
 
     assertWithinSeconds(40, cluster.getOperator()::isIdle);
+    assertAllMetersReadable();
+  }
+
+  /** The four remaining members of six are a bare majority, so the recovery epoch needs each. */
+  @ParameterizedTest(name = "isDiskHung={0}")
+  @ValueSource(booleans = {false, true})
+  void recoveryNamesTheAcceptorThatDoesNotAnswer(boolean isDiskHung) {
+    startCluster(6);
+    addMeters(60);
+    runForSeconds(1);
+    List<SimulatedNode> homes =
+        getRing().getReplicaSets().getFirst().homes().stream().map(cluster::getNode).toList();
+    homes.stream().limit(2).forEach(this::eraseAndRestart);
+    runForSeconds(10);
+    SimulatedNode seed = homes.getLast();
+    SimulatedNode member = cluster.getNode(getRing().getReplicaSets().getLast().homes().getLast());
+    if (isDiskHung) {
+      member.getDisk().setHung(true);
+    } else {
+      cluster.getNetwork().partition(List.of(member.getAddress()), List.of(seed.getAddress()));
+    }
+
+    Link link = createClientLink();
+    List<String> replies = new ArrayList<>();
+    for (int second = 0; second < 28; second++) {
+      replies.add(sendRequest(link, seed, FrameType.RECOVER, Frame.EMPTY_BODY).decodeText());
+      runForSeconds(1);
+    }
+    String clause = ", with no answer from " + member.getName() + ";";
+    assertThat(replies.subList(5, 15))
+        .allMatch(it -> it.startsWith("agreeing on epoch 2" + clause));
+    // Without the link, the seed loses its lease, and tries to force the epoch.
+    assertThat(Set.copyOf(replies.subList(22, 28))).singleElement().asString().contains(clause);
+
+    member.kill();
+    cluster.getOperator().recover();
+    assertWithinSeconds(60, cluster.getOperator()::isIdle);
     assertAllMetersReadable();
   }
 
