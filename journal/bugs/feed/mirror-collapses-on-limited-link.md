@@ -20,6 +20,6 @@ The follower's ranges share a `PageWindow`, which sizes their pages for a latenc
 **Cost.** The window starts at 2 records for each range. With 500,000 meters, 30,000 writes/s and 80 ms on two shared CPUs (`measure_mirror`), the first sample after the first round had a lag of 17.0 and 16.6 s, against 15.0 and 13.2 s at 0ec93e67.
 The run with 10 M meters was not repeated. A slow home that still answers delays a listing by up to 1.5 s instead of 100 ms. The read of disputed keys no longer counts in the request metrics.
 
-**Not covered.** By calculation, the smallest window of 64 KiB values needs 27 Mbit/s. A window that has grown shrinks only after slow pages, so a burst can cause a few timeouts.
+**Not covered.** Large values [needed a second fix](feed-collapses-with-large-values.md). A window that has grown shrinks only after slow pages, so a burst can cause a few timeouts.
 
 **Tests.** `SlowLinkFeedTest`, which bounds the received bytes. Its `pageAvoidsAHomeWhoseDiskHangs` passes without the fix too.

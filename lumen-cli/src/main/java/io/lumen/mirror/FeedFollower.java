@@ -7,10 +7,7 @@ import io.lumen.client.LumenClient;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.RecoveredException;
-import io.lumen.feed.ChangeRequest;
-import io.lumen.network.PageWindow;
 import io.lumen.ring.PartitionRange;
-import io.lumen.routing.RouterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,12 +33,6 @@ import org.jspecify.annotations.Nullable;
  * only in part delays no other key: its range is read on, and then again from the stored cursor.
  */
 public final class FeedFollower {
-  /** Even with the largest values, such pages of all ranges take only 16 MiB. */
-  private static final int MIN_PAGE_RECORDS = 2;
-
-  /** Leaves a page most of its timeout, and allows two round trips of almost 1 s. */
-  private static final long TARGET_PAGE_NANOS = RouterConfig.DEFAULT.timeoutNanos() * 2 / 5;
-
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
@@ -88,7 +79,7 @@ public final class FeedFollower {
   private final AtomicReferenceArray<FeedProgress.Part> parts;
   private final Warnings warnings;
   private final MonotonicWallClock clock;
-  private final PageWindow window = createWindow();
+  private final PageAdmission admission = new PageAdmission();
   private @Nullable FeedProgress savedProgress;
 
   /** The progress that is stored next, once its mark is reached. */
@@ -117,11 +108,6 @@ public final class FeedFollower {
             start.parts().stream()
                 .map(part -> part.removeTimesAfter(nowMillis))
                 .toArray(FeedProgress.Part[]::new));
-  }
-
-  /** Returns the window of a new follower, in records. */
-  public static PageWindow createWindow() {
-    return new PageWindow(MIN_PAGE_RECORDS * FeedProgress.PART_COUNT, TARGET_PAGE_NANOS);
   }
 
   /** Callable from any thread. */
@@ -213,7 +199,7 @@ public final class FeedFollower {
     CompletableFuture<ChangePage> next = requestPage(first.cursor(), partitions);
     boolean isComplete = true;
     for (int roundCount = 0; roundCount < (isComplete ? 1 : 2); ) {
-      ChangePage page = awaitPage(next);
+      ChangePage page = awaitResult(next);
       if (!page.isRoundEnded()) {
         next = requestPage(page.cursor(), partitions);
       }
@@ -231,25 +217,20 @@ public final class FeedFollower {
     }
   }
 
-  private CompletableFuture<ChangePage> requestPage(String cursor, PartitionRange partitions) {
+  private CompletableFuture<ChangePage> requestPage(String cursor, PartitionRange partitions)
+      throws InterruptedException {
     PageSource source = sources.get(partitions.first() / partitions.getSize() % sources.size());
-    int count = window.getPageSize(parts.length(), ChangeRequest.MAX_COUNT);
+    PageAdmission.Permit permit = awaitResult(admission.acquirePermit());
     long startNanos = System.nanoTime();
-    return source
-        .pollChanges(cursor, partitions, settings.pattern(), count)
+    return CompletableFuture.completedFuture(permit.recordCount())
+        .thenCompose(count -> source.pollChanges(cursor, partitions, settings.pattern(), count))
         .whenComplete(
-            (page, _) ->
-                window.recordPage(
-                    parts.length(),
-                    count,
-                    page != null && !page.isRoundEnded(),
-                    System.nanoTime() - startNanos));
+            (page, _) -> admission.releasePermit(permit, page, System.nanoTime() - startNanos));
   }
 
-  private static ChangePage awaitPage(CompletableFuture<ChangePage> page)
-      throws InterruptedException {
+  private static <T> T awaitResult(CompletableFuture<T> result) throws InterruptedException {
     try {
-      return page.get();
+      return result.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new CompletionException(e);
     }

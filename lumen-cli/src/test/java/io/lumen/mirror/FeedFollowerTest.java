@@ -27,7 +27,7 @@ class FeedFollowerTest {
   private static CompletableFuture<ChangePage> pollChanges(
       String cursor, PartitionRange partitions, String pattern, int count) {
     if (partitions.first() > 0) {
-      return new CompletableFuture<>();
+      return CompletableFuture.failedFuture(new LumenException(Outcome.UNAVAILABLE));
     }
     int number = Integer.parseInt(cursor);
     return CompletableFuture.completedFuture(

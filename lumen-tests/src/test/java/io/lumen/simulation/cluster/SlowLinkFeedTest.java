@@ -7,26 +7,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.client.ChangePage;
 import io.lumen.client.RecordList;
 import io.lumen.feed.ChangeFeed;
-import io.lumen.feed.ChangeRequest;
 import io.lumen.feed.FeedFilter;
 import io.lumen.mirror.FeedFollower;
-import io.lumen.network.PageWindow;
+import io.lumen.mirror.PageAdmission;
 import io.lumen.protocol.Partitions;
 import io.lumen.ring.PartitionRange;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A consumer of the feed receives each reply once, and reads at the speed of its link. */
 class SlowLinkFeedTest extends RawRecordFixture {
   private static final int RANGE_COUNT = 128;
-  private static final int VALUE_BYTES = 1000;
 
   /** The keys, the headers and the other homes' version lists add to the values. */
   private static final double MAX_BYTES_PER_VALUE_BYTE = 1.3;
 
-  private final PageWindow window = FeedFollower.createWindow();
+  private final PageAdmission admission = new PageAdmission();
   private final String[] cursors = new String[RANGE_COUNT];
+  private int valueBytes = 1000;
   private int recordCount;
   private int endedRangeCount;
   private int failureCount;
@@ -61,6 +62,26 @@ class SlowLinkFeedTest extends RawRecordFixture {
     assertThat(recordCount).as("repeats, for omitted homes").isLessThan(meterCount / 20);
   }
 
+  /** One value for each range would exceed a request's timeout. */
+  @ParameterizedTest
+  @CsvSource({"0, 1.3", "8000, 3"})
+  void followerReadsLargeValuesAtTheSpeedOfItsLink(int smallCount, double maxSlowdown) {
+    int meterCount = 300;
+    long bytesPerSecond = 1_000_000;
+    saveMeters(smallCount, 1);
+    limitLink(bytesPerSecond);
+    Arrays.fill(cursors, ChangePage.FIRST_CURSOR);
+    if (smallCount > 0) {
+      readRound(30);
+    }
+    valueBytes = 65_000;
+    overwriteMeters(meterCount, 2);
+
+    readRound((long) (maxSlowdown * meterCount * valueBytes / bytesPerSecond));
+
+    assertThat(recordCount).isGreaterThanOrEqualTo(meterCount);
+  }
+
   /** Reads keep each link receiving data, so only the deadline shows that a list is missing. */
   @Test
   void pageAvoidsAHomeWhoseDiskHangs() {
@@ -90,16 +111,19 @@ class SlowLinkFeedTest extends RawRecordFixture {
 
   /** Does what a thread of {@link FeedFollower} does. */
   private void followRange(int index) {
+    var _ = admission.acquirePermit().thenAccept(permit -> requestPage(index, permit));
+  }
+
+  private void requestPage(int index, PageAdmission.Permit permit) {
     int size = Partitions.COUNT / RANGE_COUNT;
-    int count = window.getPageSize(RANGE_COUNT, ChangeRequest.MAX_COUNT);
+    int count = permit.recordCount();
     long startNanos = cluster.getSimulation().getNanos();
     var _ =
         readPage(cursors[index], new PartitionRange(index * size, (index + 1) * size - 1), count)
             .whenComplete(
                 (page, _) -> {
                   long latencyNanos = cluster.getSimulation().getNanos() - startNanos;
-                  window.recordPage(
-                      RANGE_COUNT, count, page != null && !page.isRoundEnded(), latencyNanos);
+                  admission.releasePermit(permit, page, latencyNanos);
                   if (page == null) {
                     failureCount++;
                   } else {
@@ -120,17 +144,22 @@ class SlowLinkFeedTest extends RawRecordFixture {
 
   private void saveMeters(int meterCount, long sequence) {
     startCluster(1, 3, ClusterSettings.FOR_LOAD);
-    for (int startIndex = 0; startIndex < meterCount; startIndex += 500) {
-      saveRecords(createMeters(startIndex, Math.min(meterCount, startIndex + 500), sequence));
+    overwriteMeters(meterCount, sequence);
+  }
+
+  private void overwriteMeters(int meterCount, long sequence) {
+    int batchSize = 500_000 / valueBytes;
+    for (int startIndex = 0; startIndex < meterCount; startIndex += batchSize) {
+      saveRecords(createMeters(startIndex, Math.min(meterCount, startIndex + batchSize), sequence));
     }
     runForSeconds(1);
   }
 
-  private static RecordList createMeters(int startIndex, int endIndex, long sequence) {
+  private RecordList createMeters(int startIndex, int endIndex, long sequence) {
     var records = new RecordList();
     for (int index = startIndex; index < endIndex; index++) {
       byte[] key = (Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8);
-      records.add(key, sequence, new byte[VALUE_BYTES]);
+      records.add(key, sequence, new byte[valueBytes]);
     }
     return records;
   }
@@ -145,7 +174,7 @@ class SlowLinkFeedTest extends RawRecordFixture {
     return client.thread().getProcess().getReceivedFrames().getByteCount();
   }
 
-  private static long computeMaxBytes(int meterCount) {
-    return (long) (MAX_BYTES_PER_VALUE_BYTE * VALUE_BYTES * meterCount);
+  private long computeMaxBytes(int meterCount) {
+    return (long) (MAX_BYTES_PER_VALUE_BYTE * valueBytes * meterCount);
   }
 }
