@@ -65,7 +65,8 @@ final class CredentialsCommand {
         split = ",",
         description =
             "Names, wildcards, addresses or IPv4 subnets at which RESP and HTTP clients reach the"
-                + " nodes. Nodes and the Java client need none.")
+                + " nodes. Nodes and the Java client need none. Default for issue: those of node.crt in"
+                + " --from.")
     List<String> hosts = List.of();
 
     @Option(

@@ -134,6 +134,18 @@ final class CertificateAuthority {
     return new Issued(signCertificate(builder, root.key()), keys.getPrivate());
   }
 
+  /** Returns the subject's alternative names in a certificate file. */
+  static List<GeneralName> readNames(Path file) {
+    GeneralNames names =
+        GeneralNames.fromExtensions(
+            readPem(file, X509CertificateHolder.class).getFirst().getExtensions(),
+            Extension.subjectAlternativeName);
+    if (names == null) {
+      throw new IllegalArgumentException(file + " names no host; give them with --host");
+    }
+    return List.of(names.getNames());
+  }
+
   private static X509v3CertificateBuilder startCertificate(
       X500Name issuer, X500Name subject, PublicKey key, Duration validity)
       throws GeneralSecurityException, IOException {

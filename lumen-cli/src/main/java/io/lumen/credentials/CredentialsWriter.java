@@ -26,6 +26,7 @@ public final class CredentialsWriter {
 
   private final CredentialFiles output;
   private final List<GeneralName> names;
+  private final boolean hasHosts;
   private final Duration validity;
   private final Map<Path, String> contents = new LinkedHashMap<>();
 
@@ -33,6 +34,7 @@ public final class CredentialsWriter {
   public CredentialsWriter(Path outputDirectory, List<String> hosts, Duration validity) {
     output = new CredentialFiles(outputDirectory);
     names = CertificateNames.parseHosts(hosts);
+    hasHosts = !hosts.isEmpty();
     this.validity = validity;
   }
 
@@ -44,7 +46,7 @@ public final class CredentialsWriter {
     for (Role role : ROLES) {
       contents.put(output.getSecretFile(role), generateSecret(role) + "\n");
     }
-    writeWithNodeCertificate(authority);
+    writeWithNodeCertificate(authority, names);
   }
 
   /**
@@ -68,15 +70,21 @@ public final class CredentialsWriter {
 
   /**
    * Writes only a node's certificate and key. The source's other files may predate a rotation, so
-   * copies of them could make a revoked token valid again.
+   * copies of them could make a revoked token valid again. Without hosts, it keeps those of the
+   * source's certificate, which clients may depend on.
    */
   public void issueForNode(Path sourceDirectory) throws IOException, GeneralSecurityException {
-    writeWithNodeCertificate(CertificateAuthority.load(new CredentialFiles(sourceDirectory)));
+    var source = new CredentialFiles(sourceDirectory);
+    writeWithNodeCertificate(
+        CertificateAuthority.load(source),
+        hasHosts || !Files.exists(source.getNodeCertificate())
+            ? names
+            : CertificateAuthority.readNames(source.getNodeCertificate()));
   }
 
-  private void writeWithNodeCertificate(CertificateAuthority authority)
+  private void writeWithNodeCertificate(CertificateAuthority authority, List<GeneralName> hostNames)
       throws IOException, GeneralSecurityException {
-    Issued node = authority.issueNodeCertificate(names, validity);
+    Issued node = authority.issueNodeCertificate(hostNames, validity);
     contents.put(output.getNodeCertificate(), node.encodeCertificate());
     contents.put(output.getNodeKey(), node.encodeKey());
     writeDirectory(output.directory(), contents);

@@ -86,6 +86,18 @@ class CredentialsWriterTest {
   }
 
   @Test
+  void renewalWithoutHostsKeepsThoseOfTheSource(@TempDir Path parent) throws Exception {
+    Path source = parent.resolve("source");
+    createWriter(source, "lumen.example.com", "10.0.0.1").createCluster();
+
+    createWriter(parent.resolve("renewed")).issueForNode(source);
+
+    assertThat(readCertificate(parent.resolve("renewed/node.crt")).getSubjectAlternativeNames())
+        .containsExactlyElementsOf(
+            readCertificate(source.resolve("node.crt")).getSubjectAlternativeNames());
+  }
+
+  @Test
   void issuesWithTheAuthorityThatMatchesTheKey(@TempDir Path parent) throws Exception {
     createWriter(parent.resolve("other")).createCluster();
     String other = Files.readString(parent.resolve("other/ca.crt"));
