@@ -8,7 +8,6 @@ import io.lumen.protocol.Positions;
 import io.lumen.protocol.Records;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.PartitionRange;
-import io.lumen.routing.Router;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -178,23 +177,15 @@ public final class ClusterSource extends ExportSource implements AutoCloseable {
       throws IOException, InterruptedException {
     ScanPage page =
         scanPage(
-            range, count -> client.callRouter(router -> requestPage(router, cursor, range, count)));
+            range,
+            count ->
+                client.callRouter(router -> selection.requestPage(router, cursor, range, count)));
     writeRecordList(order.apply(page.records()), selection, writer);
     if (page.cursor() != 0) {
       return page.cursor();
     }
     finishedPartitionCount.addAndGet(range.getSize());
     return RANGE_END;
-  }
-
-  private CompletableFuture<ScanPage> requestPage(
-      Router router, long cursor, PartitionRange range, int count) {
-    Instant time = selection.cutoffTime;
-    return time == null
-        ? router.scanVersions(cursor, range, count, selection.pattern)
-        : router
-            .getCutoffs()
-            .scan(time.getEpochSecond(), cursor, range, count, selection.pattern, true);
   }
 
   /** Calls {@code scanner} with the record count of each attempt, until one succeeds. */

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lumen.client.LumenClient;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
+import io.lumen.ring.PartitionRange;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -16,11 +18,14 @@ import java.util.List;
 public final class KeyListSource extends ExportSource {
   private static final int BATCH_KEYS = 5000;
 
+  private static final Duration DECLARATION_INTERVAL = Duration.ofMinutes(1);
+
   private final LumenClient client;
   private final Selection selection;
   private final List<String> keys;
   private final TransferWindow window;
   private final List<String> absentKeys = new ArrayList<>();
+  private long nextDeclarationNanos = System.nanoTime();
   private volatile int finishedCount;
 
   /** A batch that keeps failing for {@code retryTimeout} ends the export. */
@@ -85,6 +90,17 @@ public final class KeyListSource extends ExportSource {
     var list = new RecordList();
     batch.forEach(key -> list.addKey(key.getBytes(UTF_8)));
     Instant time = selection.cutoffTime;
-    return time == null ? client.getAll(list) : client.getCutoff(time).getAll(list);
+    RecordList records = time == null ? client.getAll(list) : client.getCutoff(time).getAll(list);
+    if (System.nanoTime() - nextDeclarationNanos >= 0) {
+      declareExport(Partitions.compute(list.getKey(0)));
+      nextDeclarationNanos = System.nanoTime() + DECLARATION_INTERVAL.toNanos();
+    }
+    return records;
+  }
+
+  /** Reads are only counted, so one page of an export puts this one into the audit logs. */
+  private void declareExport(int partition) {
+    var range = new PartitionRange(partition, partition);
+    client.callRouter(router -> selection.requestPage(router, 0, range, 1));
   }
 }

@@ -2,14 +2,18 @@ package io.lumen.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lumen.client.ScanPage;
 import io.lumen.protocol.GlobPattern;
 import io.lumen.protocol.Limits;
 import io.lumen.protocol.Records;
+import io.lumen.ring.PartitionRange;
+import io.lumen.routing.Router;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The records that an export has: those of a cut-off or the live ones, of all keys or of some. */
@@ -49,5 +53,15 @@ public final class Selection {
   private static boolean isListed(SequencedSet<String> keys, byte[] key) {
     String text = new String(key, UTF_8);
     return keys.contains(text) && Arrays.equals(text.getBytes(UTF_8), key);
+  }
+
+  /** Requests one page of an export, which the audit log shows as such. */
+  CompletableFuture<ScanPage> requestPage(
+      Router router, long cursor, PartitionRange range, int count) {
+    return cutoffTime == null
+        ? router.scanVersions(cursor, range, count, pattern)
+        : router
+            .getCutoffs()
+            .scan(cutoffTime.getEpochSecond(), cursor, range, count, pattern, true);
   }
 }

@@ -37,6 +37,7 @@ public final class ConnectionAudit {
       AttributeKey.valueOf(ConnectionAudit.class, "audit");
   private static final AuditLog UNUSED_LOG = new AuditLog(null);
   private static final long REPETITION_INTERVAL_MILLIS = MINUTES.toMillis(1);
+  private static final String PEER = "peer";
   private static final int MAX_TARGET_CHARS = 256;
 
   private final AuditLog log;
@@ -70,6 +71,13 @@ public final class ConnectionAudit {
   /** Returns an instance for a connection that has no client. */
   public static ConnectionAudit createUnlogged() {
     return new ConnectionAudit(UNUSED_LOG, "", "", 0);
+  }
+
+  /** Returns an instance for the requests of any node, whose entries name it as their target. */
+  public static ConnectionAudit createForPeers(AuditLog log) {
+    var audit = new ConnectionAudit(log, PEER, "unknown", 0);
+    audit.origin = audit.createOrigin(PEER);
+    return audit;
   }
 
   boolean isEnabled() {
@@ -151,6 +159,12 @@ public final class ConnectionAudit {
   /** The same, for a result that is no {@link Outcome}. */
   public void logTombstone(byte[] key, KeyVersion version, String result) {
     log.addEvent(origin, createEvent(key, version, result), Limit.RECORD_CHANGES);
+  }
+
+  void logRaisedGeneration(byte[] key, KeyVersion version, @Nullable String forwarderName) {
+    var event =
+        new Event("raise-generation", Outcome.SAVED.name(), forwarderName, key, version.toString());
+    log.addEvent(origin, event, Limit.RECORD_CHANGES);
   }
 
   /** Logs a delete that has found no reading, and so has no version. */

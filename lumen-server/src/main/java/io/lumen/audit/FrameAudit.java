@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +31,28 @@ import org.jspecify.annotations.Nullable;
  * relay. On the direct path, that is each home, and the result is that home's vote.
  */
 public final class FrameAudit {
+  /** A record that erases a reading. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Tombstone(byte[] key, KeyVersion version) {}
+  public record KeyChange(byte[] key, KeyVersion version) {
+    public static KeyChange copyFrom(RecordBatch records, int index) {
+      int offset = records.getOffset(index);
+      return new KeyChange(
+          Records.copyKey(records.getBuffer(), offset),
+          KeyVersion.fromRecord(records.getBuffer(), offset));
+    }
+  }
 
-  private record PendingTombstone(Tombstone tombstone, PendingRequest request) {}
+  private record PendingTombstone(KeyChange tombstone, PendingRequest request) {}
 
   /** {@code command} is null for a listing, which has no effect without its reply. */
   private record PendingAction(FrameAction action, @Nullable PendingRequest command) {}
 
   private final ConnectionAudit audit;
+
+  /** For what only a home knows. */
+  private final ConnectionAudit homeAudit;
+
+  private final Supplier<@Nullable String> nodeName;
 
   /** The requests without a key that have no reply yet, by request ID. */
   private final Map<Long, PendingAction> pendingActions = new HashMap<>();
@@ -52,10 +66,22 @@ public final class FrameAudit {
   private long lastRequestId;
 
   public FrameAudit(ConnectionAudit audit) {
-    this.audit = audit;
+    this(audit, audit, () -> null);
   }
 
-  /** Returns an instance for the requests of a node, which another node has audited. */
+  private FrameAudit(
+      ConnectionAudit audit, ConnectionAudit homeAudit, Supplier<@Nullable String> nodeName) {
+    this.nodeName = nodeName;
+    this.audit = audit;
+    this.homeAudit = homeAudit;
+  }
+
+  /** Returns an instance for the requests of a node, which has logged all that it knows of them. */
+  public static FrameAudit createForNode(
+      ConnectionAudit audit, Supplier<@Nullable String> nodeName) {
+    return new FrameAudit(ConnectionAudit.createUnlogged(), audit, nodeName);
+  }
+
   public static FrameAudit createUnlogged() {
     return new FrameAudit(ConnectionAudit.createUnlogged());
   }
@@ -117,6 +143,14 @@ public final class FrameAudit {
     audit.countWrites(recordCount);
   }
 
+  /** Call it for the readings of a write that have erased one of a lower generation. */
+  public void observeRaisedGenerations(List<KeyChange> changes) {
+    for (int index = 0; index < changes.size(); index++) {
+      homeAudit.logRaisedGeneration(
+          changes.get(index).key(), changes.get(index).version(), nodeName.get());
+    }
+  }
+
   public void observeRead(RecordBatch keys) {
     observeReadKeys(keys.getCount());
   }
@@ -135,7 +169,7 @@ public final class FrameAudit {
       audit.logForbidden(FrameAction.getName(request.type()), null);
       return;
     }
-    List<Tombstone> tombstones = new ArrayList<>();
+    List<KeyChange> tombstones = new ArrayList<>();
     try {
       tombstones.addAll(copyTombstones(new RecordBatch().wrapRecords(request.body())).values());
     } catch (ProtocolException e) {
@@ -158,14 +192,12 @@ public final class FrameAudit {
     return key;
   }
 
-  private static Map<Integer, Tombstone> copyTombstones(RecordBatch records) {
-    Map<Integer, Tombstone> tombstones = new LinkedHashMap<>();
+  private static Map<Integer, KeyChange> copyTombstones(RecordBatch records) {
+    Map<Integer, KeyChange> tombstones = new LinkedHashMap<>();
     for (int index = 0; index < records.getCount(); index++) {
       int offset = records.getOffset(index);
       if (Records.isTombstone(records.getBuffer(), offset)) {
-        byte[] key = Records.copyKey(records.getBuffer(), offset);
-        tombstones.put(
-            index, new Tombstone(key, KeyVersion.fromRecord(records.getBuffer(), offset)));
+        tombstones.put(index, KeyChange.copyFrom(records, index));
       }
     }
     return tombstones;
@@ -237,7 +269,7 @@ public final class FrameAudit {
     if (pending == null) {
       return;
     }
-    Tombstone tombstone = pending.tombstone();
+    KeyChange tombstone = pending.tombstone();
     if (code == OutcomeCodes.UNDECIDED) {
       audit.logTombstone(tombstone.key(), tombstone.version(), "UNDECIDED");
     } else {

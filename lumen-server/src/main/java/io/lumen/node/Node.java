@@ -291,7 +291,7 @@ public final class Node implements StatusSource {
 
   /** Returns the handler for a connection that the peer port has accepted. */
   public ConnectionHandler createSession() {
-    return createSession(ConnectionAudit.createUnlogged());
+    return createSession(environment.peerAudit());
   }
 
   ConnectionHandler createSession(ConnectionAudit audit) {

@@ -1,5 +1,6 @@
 package io.lumen.node;
 
+import io.lumen.audit.ConnectionAudit;
 import io.lumen.membership.DatagramSender;
 import io.lumen.membership.KernelProbe;
 import io.lumen.network.Network;
@@ -11,6 +12,7 @@ import java.util.random.RandomGenerator.SplittableGenerator;
 /**
  * Everything outside a {@link Node} but its disk: real in a process, and virtual in the simulator.
  *
+ * @param peerAudit for the requests of nodes on connections that no port has accepted
  * @param inboundHandshakeCount the accepted connections of the peer port that are in their TLS or
  *     token handshake
  * @param supportedFeatureLevel this release's, unless the simulator stands in for another release
@@ -20,6 +22,7 @@ import java.util.random.RandomGenerator.SplittableGenerator;
  */
 public record NodeEnvironment(
     Scheduler eventLoop,
+    ConnectionAudit peerAudit,
     Network network,
     IntSupplier inboundHandshakeCount,
     Scheduler heartbeatLoop,

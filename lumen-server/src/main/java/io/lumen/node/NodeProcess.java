@@ -165,6 +165,7 @@ public final class NodeProcess implements AutoCloseable {
     var environment =
         new NodeEnvironment(
             scheduler,
+            ConnectionAudit.createForPeers(access.getAuditLog()),
             admission.limitNetwork(network),
             admission::getPeerHandshakeCount,
             heartbeat.getScheduler(),

@@ -20,6 +20,8 @@ import io.lumen.protocol.Role;
 import io.lumen.protocol.Status;
 import io.lumen.replication.Acknowledgements;
 import io.lumen.replication.ParallelReplica;
+import io.lumen.ring.Member;
+import io.lumen.ring.Ring;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntSupplier;
@@ -212,6 +214,8 @@ final class PeerSession implements ConnectionHandler, ParallelHandler {
         call.caller().setAudit(new FrameAudit(audit));
         isClient = true;
         context.credits.addClients(1);
+      } else if (remote == null) {
+        call.caller().setAudit(FrameAudit.createForNode(audit, () -> findName(hello.diskId())));
       }
       remote = hello;
       call.caller().setDiskId(hello.diskId());
@@ -250,5 +254,11 @@ final class PeerSession implements ConnectionHandler, ParallelHandler {
     if (replyHandler != null) {
       replyHandler.onClosed(reason);
     }
+  }
+
+  private @Nullable String findName(long diskId) {
+    Ring ring = context.currentRing.getRing();
+    Member member = ring == null ? null : ring.findMember(diskId);
+    return member == null ? null : member.name();
   }
 }

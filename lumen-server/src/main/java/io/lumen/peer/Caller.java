@@ -58,7 +58,7 @@ public final class Caller {
     this.diskId = diskId;
   }
 
-  /** Returns the observer of this caller's requests. It logs nothing for a node. */
+  /** Returns the observer of this caller's requests. */
   public FrameAudit getAudit() {
     return audit;
   }

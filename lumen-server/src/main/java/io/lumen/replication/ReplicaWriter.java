@@ -2,6 +2,7 @@ package io.lumen.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lumen.audit.FrameAudit;
 import io.lumen.peer.Call;
 import io.lumen.peer.EpochFence;
 import io.lumen.peer.NodeContext;
@@ -24,7 +25,9 @@ import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.agrona.BitUtil;
 
 /**
@@ -69,9 +72,15 @@ public final class ReplicaWriter {
    * @param partition that of the first record
    * @param lateCount the records that have missed a closed cut-off
    * @param exceptions the body of a vote
+   * @param raisedRecords the keys and versions of the results {@code RAISED}
    */
   record Summary(
-      int partition, int recordCount, int lateCount, ByteBuffer exceptions, boolean isAwaited) {}
+      int partition,
+      int recordCount,
+      int lateCount,
+      ByteBuffer exceptions,
+      List<FrameAudit.KeyChange> raisedRecords,
+      boolean isAwaited) {}
 
   private record Write(Call call, Frame frame, Acknowledgements acknowledgements) {}
 
@@ -234,12 +243,26 @@ public final class ReplicaWriter {
         records.getCount(),
         records.hasTrailer() && isClientWrite(type) ? countLateWrites(records, recordResults) : 0,
         mayHaveExceptions ? encodeExceptions(records, recordResults) : Frame.EMPTY_BODY,
+        mayHaveExceptions ? listRaisedRecords(records, recordResults) : List.of(),
         frame.status() == Status.AWAITED);
+  }
+
+  private static List<FrameAudit.KeyChange> listRaisedRecords(
+      RecordBatch records, WriteResult[] recordResults) {
+    List<FrameAudit.KeyChange> raised = List.of();
+    for (int index = 0; index < records.getCount(); index++) {
+      if (recordResults[index] == WriteResult.RAISED) {
+        raised = raised.isEmpty() ? new ArrayList<>() : raised;
+        raised.add(FrameAudit.KeyChange.copyFrom(records, index));
+      }
+    }
+    return raised;
   }
 
   /** Records an applied write, and answers it after its commit. */
   void acknowledgeWrite(Call call, Acknowledgements acknowledgements, Summary summary) {
     context.statistics.replicaWriteCount += summary.recordCount();
+    call.caller().getAudit().observeRaisedGenerations(summary.raisedRecords());
     context.statistics.lateCutoffWriteCount += summary.lateCount();
     ReplicaSet set = context.currentRing.getReplicaSet(summary.partition());
     context.copyCounts.recordCopies(set, summary.recordCount());
@@ -334,7 +357,7 @@ public final class ReplicaWriter {
 
   private static Outcome getOutcome(WriteResult result) {
     return switch (result) {
-      case APPLIED, DUPLICATE -> Outcome.SAVED;
+      case APPLIED, RAISED, DUPLICATE -> Outcome.SAVED;
       case SUPERSEDED -> Outcome.SUPERSEDED;
       case CONFLICT -> Outcome.CONFLICT;
       case STALE_GENERATION -> Outcome.STALE_GENERATION;

@@ -160,6 +160,9 @@ final class RecordApplier {
       }
     }
     if (isStored) {
+      if (isClientWrite && entry != Entries.NONE && erasesReading(batch, i, entry)) {
+        results[i] = WriteResult.RAISED;
+      }
       table.store(batch, i, log.getOpenCommit(), receiveTime);
     } else if (isClientWrite
         && (result == WriteResult.SUPERSEDED || result == WriteResult.STALE_GENERATION)
@@ -170,6 +173,12 @@ final class RecordApplier {
           Records.getReceiveTime(table.getBuffer(entry), RecordTable.getOffset(entry)));
     }
     return isStored;
+  }
+
+  private boolean erasesReading(RecordBatch batch, int i, long entry) {
+    return compareGenerations(batch, i, entry) > 0
+        && !Records.isTombstone(batch.getBuffer(), batch.getOffset(i))
+        && !Records.isTombstone(table.getBuffer(entry), RecordTable.getOffset(entry));
   }
 
   private static long resolveIncomingTime(RecordBatch batch, int i, int receiveTime) {

@@ -49,6 +49,7 @@ public final class RecordGroup {
   private final IntArrayList writeEnds = new IntArrayList();
   private final WriteResult[] results = new WriteResult[ShardedRecords.CAPACITY];
   private final BitSet unstoredIndexes = new BitSet();
+  private final BitSet raisedIndexes = new BitSet();
   private int storedBytes;
 
   private final ShardedRecords keys;
@@ -143,8 +144,15 @@ public final class RecordGroup {
   private void storeRecords(int startRank, int endRank) {
     for (int rank = startRank; rank < endRank; rank += selection.getCount()) {
       writes.selectRanks(rank, endRank, selection);
-      applier.storeBatch(
-          selection, receiveTime, ConflictRule.EARLIER_RECEIVE_TIME, selectionResults);
+      int exceptionCount =
+          applier.storeBatch(
+              selection, receiveTime, ConflictRule.EARLIER_RECEIVE_TIME, selectionResults);
+      for (int next = 0; exceptionCount > 0 && next < selection.getCount(); next++) {
+        if (selectionResults[next] == WriteResult.RAISED) {
+          raisedIndexes.set(writes.getIndex(rank + next));
+          results[writes.getIndex(rank + next)] = WriteResult.RAISED;
+        }
+      }
       BitSet unstored = applier.getUnstoredIndexes();
       for (int next = -1; (next = unstored.nextSetBit(next + 1)) >= 0; ) {
         int index = writes.getIndex(rank + next);
@@ -220,6 +228,8 @@ public final class RecordGroup {
   public void clear() {
     unstoredIndexes.stream().forEach(index -> results[index] = WriteResult.APPLIED);
     unstoredIndexes.clear();
+    raisedIndexes.stream().forEach(index -> results[index] = WriteResult.APPLIED);
+    raisedIndexes.clear();
     writes.getRecords().clear();
     writeEnds.clear();
     keys.getRecords().clear();

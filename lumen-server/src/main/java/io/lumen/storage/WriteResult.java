@@ -18,5 +18,8 @@ public enum WriteResult {
   STALE_GENERATION,
 
   /** A client's record would raise its key above the generation limit. Nothing was applied. */
-  GENERATION_ABOVE_LIMIT
+  GENERATION_ABOVE_LIMIT,
+
+  /** As {@link #APPLIED}, for a client's reading that has erased one of a lower generation. */
+  RAISED
 }

@@ -76,7 +76,9 @@ class AuditIT {
     cluster.close();
     assertThat(readEntries().toString()).doesNotContain(VALUE, "lumen_");
     // Only the node that a client talks to logs its request.
-    assertThat(readActions("peer")).containsOnly("peer auth OK");
+    assertThat(readActions("peer"))
+        .filteredOn(action -> !action.startsWith("peer raise-generation swapped-forwarded "))
+        .containsOnly("peer auth OK");
   }
 
   /**
@@ -295,6 +297,43 @@ class AuditIT {
       await().atMost(TIMEOUT).until(() -> countActions(path, expected.getFirst()) >= 2);
     }
     assertThat(readActions(path)).noneMatch(action -> action.contains(path + "-p"));
+  }
+
+  /** Only a home knows the stored generation, and it sees a forwarding node as the principal. */
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "forwarded"})
+  void logsAReadingThatErasesOneOfALowerGeneration(String path) throws Exception {
+    String name = "swapped-" + path;
+    addToken(name, "write");
+    boolean isDirect = path.equals("direct");
+    RouterConfig config =
+        isDirect ? RouterConfig.DEFAULT : RouterConfig.DEFAULT.withMaxDirectLinks(0);
+    byte[] key = name.getBytes(UTF_8);
+    byte[] value = VALUE.getBytes(UTF_8);
+
+    assertThat(writeRecords(name, config, new RecordList().add(key, 5, value)))
+        .containsOnly(Outcome.SAVED);
+    assertThat(writeRecords(name, config, new RecordList().add(key, GENERATION, 1, value)))
+        .containsOnly(Outcome.SAVED);
+
+    String pattern = "peer raise-generation " + name + (isDirect ? "" : " node-\\d") + " SAVED";
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(readActions(isDirect ? name : "peer"))
+                    .anyMatch(it -> it.matches(pattern)));
+  }
+
+  @Test
+  void logsAnExportOfListedKeys() throws Exception {
+    addToken("lister", "write");
+    runCommand("lister", "put", "listed", 5, VALUE).assertSuccess();
+    Path keys = Files.writeString(directory.resolve("keys.txt"), "listed\n");
+
+    runCommand("lister", "export", "--keys", keys, directory.resolve("listed.csv")).assertSuccess();
+
+    waitForActions("lister", "peer export OK");
   }
 
   private static Outcome[] writeRecords(String principal, RouterConfig config, RecordList records) {

@@ -138,7 +138,13 @@ class StoredLifeCycleTest {
     if (order > 0 || (copyOrder > 0 && !isClientWrite)) {
       model.put(record.key(), isClientWrite && record.time() == 0 ? record.withTime(time) : record);
     }
-    if (order != 0) {
+    if (isClientWrite
+        && stored != null
+        && record.generation() > stored.generation()
+        && !record.isTombstone()
+        && !stored.isTombstone()) {
+      return WriteResult.RAISED;
+    } else if (order != 0) {
       return order > 0 ? WriteResult.APPLIED : WriteResult.SUPERSEDED;
     }
     return valueOrder == 0 ? WriteResult.DUPLICATE : WriteResult.CONFLICT;

@@ -3,6 +3,7 @@ package io.lumen.simulation.cluster;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lumen.audit.ConnectionAudit;
 import io.lumen.network.Address;
 import io.lumen.network.Connection;
 import io.lumen.network.ConnectionHandler;
@@ -149,6 +150,7 @@ public final class SimulatedNode {
     var environment =
         new NodeEnvironment(
             eventLoop,
+            ConnectionAudit.createUnlogged(),
             (destination, handler) -> {
               connectionAttemptCount++;
               tcp.connect(destination, new ObservedSession(getRun(), handler));
