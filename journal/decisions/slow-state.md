@@ -1,6 +1,6 @@
 # Finding a node that is neither dead nor busy
 
-Status: current.
+Status: current. The causes and the excuse of overload are now [measured](measured-verdicts.md).
 
 ## The problem
 

@@ -1,9 +1,15 @@
-# One congested path evicts a healthy node as `SLOW_DISK`
+# One congested path evicted a healthy node as `SLOW_DISK`
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent tester (a model). Every disk had an fsync of 60 ms. With one path limited to 1 Mbit/s, its receiver was evicted for 30 minutes.
 
-**Cause, by reading.** `SlownessDetector.Evidence.pointsToNetwork` is false from a mean commit age of 10 ms, so no probe starts, and a disk's ordinary latency counts as the cause.
+**Cause.** A mean commit age or event-loop lag of 10 ms counted as the cause of any deficit, and then no probe of the link ran. A verdict also never ended while any deficit lasted.
 
-**Test.** `OpenVerdictBugsTest.congestedPathMakesAHealthyNodeSlow`, expected to fail.
+**Fix.** [A cause must be measured](../../decisions/measured-verdicts.md): the resource must have made writes late for about as long as copies were missed, in two thirds of the windows.
+The link is always probed. Each evaluation without a cause ends the state.
+
+**The same mistake elsewhere.** The new random phase found that a pause discarded the probes that had just passed, so that a pausing node behind a congested path was `SLOW_NETWORK`.
+The tester had seen one such verdict on saturated CPUs. The probe now also lasts twice as long, with twice the tolerance.
+
+**Tests.** The four `congestedPath…` tests of `FalseVerdictTest`, and `VerdictPhase`.

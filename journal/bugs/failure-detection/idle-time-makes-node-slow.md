@@ -1,9 +1,13 @@
-# Time without writes counts toward `SLOW`
+# Time without writes counted toward `SLOW`
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent tester (a model). After stalls of 12 s and 2 s, with 13 s without writes between them, a node was `SLOW_CPU` for 9 s. The tester traced the failure of seed 160231 to this.
 
-**Cause, by reading.** `SlownessDetector.recordWindow` adds up to 15 s of windows for which `isBetweenBursts` holds to the score, after any deficit.
+**Cause.** `SlownessDetector` added up to 15 s without writes to its score after any deficit, as if the load were periodic bursts.
 
-**Test.** `OpenVerdictBugsTest.idleTimeMakesANodeSlow`, expected to fail.
+**Fix.** That time counts only from the third burst with a deficit. Making it always neutral was rejected: a slow disk under bursts would take ten of them, or 150 s, instead of three.
+
+**The same mistake elsewhere.** The first heartbeat after a long outage has the copies of all that time. They counted as a burst, and the steady load after it as idle time. A rate now uses the heartbeats' own interval.
+
+**Tests.** `FalseVerdictTest.idleTimeBetweenTwoStallsMakesNoNodeSlow` fails without the fix. `SlownessDetectorTest` has the seed's windows.

@@ -14,7 +14,7 @@ final class CopySampler {
   private final Membership membership;
   private final CopyCounts copyCounts;
   private final long windowNanos;
-  private Map<Long, CopyComparison> startComparisons = new HashMap<>();
+  private final Map<Long, List<CopyWindow>> intervalsByDiskId = new HashMap<>();
   private Map<Long, CopyComparison> sampledComparisons = Map.of();
   private long startNanos;
 
@@ -27,20 +27,13 @@ final class CopySampler {
 
   void startWindow(long nowNanos) {
     startNanos = nowNanos;
-    startComparisons = readComparisons();
+    intervalsByDiskId.clear();
+    skipInterval();
   }
 
-  /** If {@code isExcluded}, leaves the interval since the previous call out of the window. */
-  void recordSample(boolean isExcluded) {
-    Map<Long, CopyComparison> previous = sampledComparisons;
+  /** Leaves the interval since the previous call out of the window. */
+  void skipInterval() {
     sampledComparisons = readComparisons();
-    if (isExcluded) {
-      startComparisons.replaceAll(
-          (diskId, start) ->
-              start.addInterval(
-                  previous.getOrDefault(diskId, start),
-                  sampledComparisons.getOrDefault(diskId, start)));
-    }
   }
 
   private Map<Long, CopyComparison> readComparisons() {
@@ -55,27 +48,37 @@ final class CopySampler {
   }
 
   /**
-   * Returns the current window and starts the next one. Returns null if it has not ended, or if no
-   * co-replica's heartbeats span half of it: a congested link drops those too, and their absence
-   * does not show that this node keeps up.
+   * Adds the interval since the previous call, and returns the window if that ends it. Returns null
+   * otherwise, or if no co-replica's heartbeats span half of it: a congested link drops those too,
+   * and their absence does not show that this node keeps up.
    */
   @Nullable CopyWindow pollWindow(long nowNanos) {
+    addInterval();
     if (nowNanos - startNanos < windowNanos) {
       return null;
     }
-    Map<Long, CopyComparison> firstComparisons = startComparisons;
-    startWindow(nowNanos);
-    if (copyCounts.getCoReplicaDiskIds().isEmpty()) {
-      return CopyWindow.EMPTY;
-    }
-    List<CopyWindow> windows = new ArrayList<>();
-    firstComparisons.forEach(
-        (diskId, first) -> {
-          CopyComparison last = startComparisons.getOrDefault(diskId, first);
-          if (last.arrivalNanos() - first.arrivalNanos() >= windowNanos / 2) {
-            windows.add(CopyWindow.computeBetween(first, last));
+    CopyWindow window =
+        intervalsByDiskId.values().stream()
+            .filter(it -> it.stream().mapToLong(CopyWindow::activeNanos).sum() >= windowNanos / 2)
+            .map(CopyWindow::joinIntervals)
+            .reduce(CopyWindow::addWindow)
+            .orElse(null);
+    startNanos = nowNanos;
+    intervalsByDiskId.clear();
+    return copyCounts.getCoReplicaDiskIds().isEmpty() ? CopyWindow.EMPTY : window;
+  }
+
+  private void addInterval() {
+    Map<Long, CopyComparison> previousComparisons = sampledComparisons;
+    sampledComparisons = readComparisons();
+    sampledComparisons.forEach(
+        (diskId, last) -> {
+          CopyComparison first = previousComparisons.getOrDefault(diskId, last);
+          if (!first.equals(last)) {
+            intervalsByDiskId
+                .computeIfAbsent(diskId, _ -> new ArrayList<>())
+                .add(CopyWindow.computeBetween(first, last));
           }
         });
-    return windows.stream().reduce(CopyWindow::addWindow).orElse(null);
   }
 }

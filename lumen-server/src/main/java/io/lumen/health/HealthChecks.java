@@ -43,13 +43,7 @@ public final class HealthChecks {
     startupSampler = new CopySampler(membership, context.copyCounts, windowNanos, nowNanos);
     networkCheck = new NetworkCheck(context, membership, links);
     slownessCheck =
-        new SlownessCheck(
-            context,
-            membership,
-            health,
-            networkCheck,
-            new InboundProbe(context, links),
-            heartbeatIntervalNanos);
+        new SlownessCheck(context, membership, health, networkCheck, links, heartbeatIntervalNanos);
     seedExchange = new SeedExchange(context.scheduler, network, membership);
     gossipTunnel = new GossipTunnel(context, membership, links, seedExchange);
     probeIntervalNanos = Math.max(MIN_PROBE_INTERVAL_NANOS, windowNanos);

@@ -11,9 +11,9 @@ import io.lumen.protocol.Status;
 import java.util.List;
 
 /**
- * Tests whether this home's link is why it misses copies, by downloading padding from each
- * co-replica in turn. A link that delivers the rate of all copies from one peer is not too slow,
- * whatever the path from a coordinator does. The event loop owns it.
+ * Tests whether this home's link has spare capacity, by downloading padding from a co-replica, and
+ * from the next one after a failure. A link that delivers the rate of all copies from one peer is
+ * not too slow, whatever the path from a coordinator does. The event loop owns it.
  */
 final class InboundProbe {
   static final int MAX_PADDING_BYTES = 1 << 20;
@@ -22,10 +22,10 @@ final class InboundProbe {
   private static final int MIN_PADDING_BYTES = 16 << 10;
 
   /** A test downloads as many bytes as the copies of this time have. */
-  private static final long TEST_NANOS = MILLISECONDS.toNanos(250);
+  private static final long TEST_NANOS = MILLISECONDS.toNanos(500);
 
   /** Covers jitter, and the queues of both event loops. */
-  private static final long TOLERANCE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long TOLERANCE_NANOS = MILLISECONDS.toNanos(200);
 
   private final NodeContext context;
   private final PeerLinks links;
@@ -52,7 +52,7 @@ final class InboundProbe {
     if (!peers.isEmpty() && recordCount > 0 && copiesPerNano > 0) {
       double bytesPerNano = copiesPerNano * context.store.getRecordBytes() / recordCount;
       requestPadding(
-          peers.get(testCount++ % peers.size()),
+          peers.get(Math.floorMod(testCount++ - passedCount, peers.size())),
           bytesPerNano,
           MIN_PADDING_BYTES,
           (long) (bytesPerNano * TEST_NANOS),

@@ -12,6 +12,9 @@ final class PauseDetector {
   private static final long MAX_SHORT_LAG_NANOS = MILLISECONDS.toNanos(500);
   private static final long MIN_PUNCTUAL_NANOS = MILLISECONDS.toNanos(500);
 
+  /** One reporting period. A home that keeps pausing for longer misses every key's readings. */
+  private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(15);
+
   /** After a pause, the senders need this long to send every copy again. */
   private static final long RESUMPTION_NANOS = SECONDS.toNanos(1);
 
@@ -37,7 +40,9 @@ final class PauseDetector {
       // Half of the time between recurring pauses always counts, or they would hide slowness.
       long resumptionNanos = Math.min(RESUMPTION_NANOS, punctualNanos / 2);
       boolean isShort = elapsedNanos - tickIntervalNanos < MAX_SHORT_LAG_NANOS;
-      boolean isPause = punctualNanos >= (isShort ? 2 * RESUMPTION_NANOS : MIN_PUNCTUAL_NANOS);
+      boolean isPause =
+          elapsedNanos < MAX_PAUSE_NANOS
+              && punctualNanos >= (isShort ? 2 * RESUMPTION_NANOS : MIN_PUNCTUAL_NANOS);
       resumptionEndNanos = nowNanos + (isPause ? resumptionNanos : 0);
     }
     if (isLate || eventLoopLagNanos >= MIN_LAG_NANOS) {

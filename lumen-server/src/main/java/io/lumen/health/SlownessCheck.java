@@ -6,6 +6,7 @@ import io.lumen.membership.Membership;
 import io.lumen.membership.Problem;
 import io.lumen.membership.Problem.Effect;
 import io.lumen.peer.NodeContext;
+import io.lumen.peer.PeerLinks;
 
 /**
  * Feeds the {@link SlownessDetector} on the heartbeat thread, because a starved event loop may run
@@ -22,8 +23,11 @@ final class SlownessCheck {
   private final PauseDetector pauses;
   private final NetworkCheck networkCheck;
   private final InboundProbe probe;
-  private volatile Tick latestTick = new Tick(false, false, 0, 0, 0, 0);
+  private final SaturationCheck saturationCheck;
+  private volatile Tick latestTick =
+      new Tick(false, false, new DelayEvidence.Sample(0, 0, 0, false), 0, 0, 0);
   private Tick windowStartTick = latestTick;
+  private long recordedProbeCount;
 
   /**
    * Whether a fault with a report of its own stops all copies. A very slow link or disk has one now
@@ -35,7 +39,7 @@ final class SlownessCheck {
   private record Tick(
       boolean isVoting,
       boolean wasCommitSlow,
-      long lagNanos,
+      DelayEvidence.Sample delays,
       long droppedCount,
       long receivedCount,
       long passedProbeCount) {}
@@ -45,10 +49,11 @@ final class SlownessCheck {
       Membership membership,
       LocalHealth health,
       NetworkCheck networkCheck,
-      InboundProbe probe,
+      PeerLinks links,
       long tickIntervalNanos) {
     this.networkCheck = networkCheck;
-    this.probe = probe;
+    probe = new InboundProbe(context, links);
+    saturationCheck = new SaturationCheck(context, new InboundProbe(context, links));
     this.context = context;
     this.health = health;
     problems = membership.getLocalProblems();
@@ -61,11 +66,19 @@ final class SlownessCheck {
 
   /** Called on the event loop. */
   void recordTick(boolean isVoting, long lagNanos) {
+    var delays =
+        new DelayEvidence.Sample(
+            lagNanos,
+            context.credits.packetBudget.getUtilization(),
+            health.getPendingCommitAgeNanos(),
+            context.committer.isDelayingWrites(
+                context.copyCounts.isCreditAwaited(context.scheduler.getNanos())));
+    saturationCheck.recordTick(delays);
     latestTick =
         new Tick(
             isVoting,
             context.committer.wasLastCommitSlow(),
-            lagNanos,
+            delays,
             context.statistics.missedCopyCount,
             context.statistics.replicaWriteCount,
             probe.getPassedCount());
@@ -76,15 +89,20 @@ final class SlownessCheck {
     Tick tick = latestTick;
     boolean isPaused =
         pauses.recordTick(health.getEventLoopLagNanos(), context.scheduler.getNanos());
-    sampler.recordSample(isPaused);
     if (isPaused) {
+      sampler.skipInterval();
       windowStartTick = tick;
       return;
     }
     long nowNanos = pauses.getRunningNanos();
-    detector.recordDelays(
-        Math.max(tick.lagNanos(), health.getEventLoopLagNanos()),
-        health.getPendingCommitAgeNanos());
+    // The tick of a stalled event loop is old.
+    var delays =
+        new DelayEvidence.Sample(
+            Math.max(tick.delays().lagNanos(), health.getEventLoopLagNanos()),
+            tick.delays().utilization(),
+            health.getPendingCommitAgeNanos(),
+            tick.delays().isDiskDelayingWrites());
+    detector.recordDelays(delays, nowNanos);
     CopyWindow window = sampler.pollWindow(nowNanos);
     if (window == null) {
       return;
@@ -97,9 +115,9 @@ final class SlownessCheck {
         detector.recordWindowWithoutVote(nowNanos);
       }
     } else if (!isBlocked && !wasBlocked) {
-      detector.setCanReceiveReports(canReceiveReports(tick));
-
-      detector.recordPassedProbes(tick.passedProbeCount() - windowStartTick.passedProbeCount());
+      detector.setCanReceiveReports(canReceiveReports(delays));
+      detector.recordPassedProbes(tick.passedProbeCount() - recordedProbeCount);
+      recordedProbeCount = tick.passedProbeCount();
       detector.recordWindow(window, hasReportedDrops(windowStartTick, tick), nowNanos);
       double copiesPerNano = detector.getRateToProbe();
       if (copiesPerNano > 0) {
@@ -110,11 +128,10 @@ final class SlownessCheck {
   }
 
   /** A very slow link, event loop or disk can delay the senders' reports beyond a window. */
-  private boolean canReceiveReports(Tick tick) {
+  private boolean canReceiveReports(DelayEvidence.Sample delays) {
     return networkCheck.hasWorkingPath()
         && !networkCheck.hasCongestedPath()
-        && Math.max(tick.lagNanos(), health.getEventLoopLagNanos()) < MAX_REPORT_DELAY_NANOS
-        && health.getPendingCommitAgeNanos() < MAX_REPORT_DELAY_NANOS;
+        && Math.max(delays.lagNanos(), delays.commitAgeNanos()) < MAX_REPORT_DELAY_NANOS;
   }
 
   /** A disk that stalls after a slow commit has not hung: it is slow, and this commit is larger. */

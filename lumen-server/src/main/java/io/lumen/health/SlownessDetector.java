@@ -1,21 +1,25 @@
 package io.lumen.health;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.membership.LocalProblems;
 import io.lumen.membership.Problem;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from successive {@link CopyWindow}s whether this home is SLOW, and why.
  *
- * <p>Invariant: a window without missed copies cancels three with them. The windows between two
- * bursts of writes cancel nothing, because even a slow home keeps up with them.
+ * <p>Invariant: a verdict needs three measurements, and ends when the next evaluation lacks one.
  *
- * <p>A connected sender reports the copies that it drops. A deficit without such reports comes from
- * a sender's broken link, which is no evidence against this home. Nor is this home's network the
- * cause if it passes an {@link InboundProbe}.
+ * <ol>
+ *   <li>The deficit persists: for 30 s of writes, or in three bursts that span 30 s. A window
+ *       without missed copies cancels three with them. Those between two bursts cancel nothing,
+ *       because even a slow home keeps up with them.
+ *   <li>Overload does not explain it, and connected senders have reported it. A sender with a
+ *       broken link cannot.
+ *   <li>A resource of this home explains it: its disk or event loop ({@link DelayEvidence}), or a
+ *       link that fails the {@link InboundProbe}. Otherwise the cause is one sender's path.
+ * </ol>
  */
 final class SlownessDetector {
   static final long WINDOW_NANOS = SECONDS.toNanos(3);
@@ -34,13 +38,8 @@ final class SlownessDetector {
   /** One reporting period, in which all meters may write at the same time. */
   private static final long MAX_BURST_GAP_NANOS = SECONDS.toNanos(15);
 
-  private static final int MIN_BURST_RATE_MULTIPLE = 4;
-
-  /** A mean event-loop lag or commit age below this does not explain missed copies. */
-  private static final long MIN_CAUSE_NANOS = MILLISECONDS.toNanos(10);
-
-  /** A starved event loop also sees its commits complete late, by up to this many of its lags. */
-  private static final int COMMIT_AGE_PER_LAG = 4;
+  /** Two deficits with idle time between them can be two unrelated stalls. */
+  private static final int MIN_BURST_COUNT = 3;
 
   /** The confirmation by a window with reported drops. One that may have lost reports gives 1. */
   private static final int REPORT_WEIGHT = 2;
@@ -56,6 +55,7 @@ final class SlownessDetector {
   private Evidence evidence = new Evidence();
   private int recoveredWindowCount;
   private long windowStartNanos;
+  private long lastSampleNanos;
   private long lastBurstNanos;
 
   /** The co-replicas' rate when this home was last behind, or 0 if it has kept up since. */
@@ -65,31 +65,51 @@ final class SlownessDetector {
   private static final class Evidence {
     CopyWindow total = CopyWindow.EMPTY;
 
-    /** The time behind the co-replicas, less the weighted other windows. */
+    final DelayEvidence delays = new DelayEvidence();
+
+    /** The time behind the co-replicas and between bursts, less the weighted other windows. */
     long scoreNanos;
 
-    long sampleCount;
-    long lagSumNanos;
-    long commitAgeSumNanos;
+    /** The time between bursts up to the last one, and that since then. */
+    long gapNanos;
 
+    long openGapNanos;
+    int burstCount = 1;
     long passedProbeCount;
     int behindWindowCount;
     int confirmationWeight;
 
-    /** Returns whether neither the event loop nor the disk explains missed copies. */
-    boolean pointsToNetwork() {
-      return Math.max(lagSumNanos, commitAgeSumNanos) < MIN_CAUSE_NANOS * sampleCount;
+    void recordBurst() {
+      burstCount += openGapNanos > 0 ? 1 : 0;
+      gapNanos += openGapNanos;
+      openGapNanos = 0;
+    }
+
+    boolean isPersistent() {
+      return scoreNanos - openGapNanos - (burstCount < MIN_BURST_COUNT ? gapNanos : 0)
+          >= SLOW_NANOS;
+    }
+
+    /** Returns null if nothing that was measured at this home explains its deficit. */
+    @Nullable Problem findCause() {
+      if (confirmationWeight == 0 || !total.hasMissedCopies() || total.isExplainedByOverload()) {
+        return null;
+      }
+      Problem cause = delays.findCause();
+      return cause == null && passedProbeCount < MIN_PASSED_PROBE_COUNT
+          ? Problem.SLOW_NETWORK
+          : cause;
     }
 
     /** One window with reported drops is not enough: any brief stall causes that. */
     boolean isConfirmed() {
-      return total.hasMissedCopies()
-          && confirmationWeight > Math.max(REPORT_WEIGHT, behindWindowCount / 2);
+      return confirmationWeight > Math.max(REPORT_WEIGHT, behindWindowCount / 2);
     }
   }
 
   SlownessDetector(LocalProblems problems, long nowNanos) {
     windowStartNanos = nowNanos;
+    lastSampleNanos = nowNanos;
     slot = new ProblemSlot(problems);
   }
 
@@ -98,10 +118,9 @@ final class SlownessDetector {
     this.canReceiveReports = canReceiveReports;
   }
 
-  void recordDelays(long eventLoopLagNanos, long pendingCommitAgeNanos) {
-    evidence.sampleCount++;
-    evidence.lagSumNanos += eventLoopLagNanos;
-    evidence.commitAgeSumNanos += pendingCommitAgeNanos;
+  void recordDelays(DelayEvidence.Sample sample, long nowNanos) {
+    evidence.delays.recordSample(sample, nowNanos - lastSampleNanos);
+    lastSampleNanos = nowNanos;
   }
 
   boolean isSlow() {
@@ -115,12 +134,10 @@ final class SlownessDetector {
   /** Returns the copies per nanosecond that the link must be shown to carry, or 0 for no probe. */
   double getRateToProbe() {
     boolean isUndecided =
-        !isSlow()
-            && evidence.scoreNanos >= MIN_PROBED_SCORE_NANOS
-            && evidence.passedProbeCount < MIN_PASSED_PROBE_COUNT
-            && evidence.pointsToNetwork();
+        evidence.scoreNanos >= MIN_PROBED_SCORE_NANOS
+            && evidence.passedProbeCount < MIN_PASSED_PROBE_COUNT;
     // A window counts each copy once for each of its two other homes.
-    return isUndecided ? behindCopiesPerNano / 2 : 0;
+    return isUndecided ? evidence.total.computeActiveRate() / 2 : 0;
   }
 
   /**
@@ -133,22 +150,27 @@ final class SlownessDetector {
     long elapsedNanos = nowNanos - windowStartNanos;
     long durationNanos =
         Math.min(elapsedNanos, behindCopiesPerNano > 0 ? 2 * MAX_WINDOW_NANOS : MAX_WINDOW_NANOS);
-    double copiesPerNano = (double) window.expectedCount() / (double) elapsedNanos;
+    // The first heartbeat after an outage has the copies of all that time.
+    double copiesPerNano =
+        (double) window.expectedCount() / (double) Math.max(elapsedNanos, window.activeNanos());
     windowStartNanos = nowNanos;
+    evidence.delays.recordWindow(window);
     boolean hasMissed = window.hasMissedCopies() || hasReportedDrops;
     boolean isBehind = hasMissed && !window.isExplainedByOverload();
     if (!isBetweenBursts(copiesPerNano, nowNanos)) {
       lastBurstNanos = nowNanos;
       behindCopiesPerNano = isBehind ? copiesPerNano : 0;
+      evidence.recordBurst();
     } else if (!isBehind) {
       evidence.scoreNanos += durationNanos;
+      evidence.openGapNanos += durationNanos;
       return;
     }
     recoveredWindowCount = isBehind ? 0 : Math.min(recoveredWindowCount + 1, RECOVERY_WINDOW_COUNT);
     if (recoveredWindowCount == RECOVERY_WINDOW_COUNT) {
       slot.clearProblem();
     }
-    evidence.total = evidence.total.addWindow(window);
+    evidence.total = evidence.total.appendWindow(window);
     if (isBehind) {
       evidence.behindWindowCount++;
       if (hasReportedDrops || !canReceiveReports) {
@@ -158,12 +180,9 @@ final class SlownessDetector {
     } else {
       evidence.scoreNanos -= hasMissed ? durationNanos : COMPLETE_WINDOW_WEIGHT * WINDOW_NANOS;
     }
-    boolean isConclusive =
-        isBehind && window.hasMissedCopies() && evidence.scoreNanos >= SLOW_NANOS;
-    if (isConclusive && evidence.confirmationWeight == 0) {
-      slot.clearProblem();
-    } else if (isConclusive && evidence.isConfirmed() && slot.getProblem() == null) {
-      reportCause();
+    boolean isConclusive = isBehind && window.hasMissedCopies() && evidence.isPersistent();
+    if (isConclusive) {
+      updateVerdict();
     }
     if (evidence.scoreNanos <= 0 || isConclusive) {
       evidence = new Evidence();
@@ -177,28 +196,21 @@ final class SlownessDetector {
   }
 
   private boolean isBetweenBursts(double copiesPerNano, long nowNanos) {
-    return MIN_BURST_RATE_MULTIPLE * copiesPerNano < behindCopiesPerNano
+    return CopyWindow.MIN_BURST_RATE_MULTIPLE * copiesPerNano < behindCopiesPerNano
         && nowNanos - lastBurstNanos <= MAX_BURST_GAP_NANOS;
   }
 
-  private void reportCause() {
-    long lagNanos = evidence.lagSumNanos / evidence.sampleCount;
-    long commitAgeNanos = evidence.commitAgeSumNanos / evidence.sampleCount;
-    Problem cause;
-    if (evidence.pointsToNetwork()) {
-      if (evidence.passedProbeCount >= MIN_PASSED_PROBE_COUNT) {
-        return;
-      }
-      cause = Problem.SLOW_NETWORK;
-    } else {
-      cause = commitAgeNanos > COMMIT_AGE_PER_LAG * lagNanos ? Problem.SLOW_DISK : Problem.SLOW_CPU;
+  private void updateVerdict() {
+    Problem cause = evidence.findCause();
+    if (cause == null) {
+      slot.clearProblem();
+    } else if (evidence.isConfirmed()) {
+      slot.setProblem(
+          cause,
+          "missedPercent=%d, %s"
+              .formatted(
+                  Math.round(100 * evidence.total.computeMissedFraction()),
+                  evidence.delays.formatMeasurements()));
     }
-    slot.setProblem(
-        cause,
-        "missedPercent=%d, meanEventLoopLagMillis=%d, meanPendingCommitAgeMillis=%d"
-            .formatted(
-                evidence.total.computeMissedPercent(),
-                NANOSECONDS.toMillis(lagNanos),
-                NANOSECONDS.toMillis(commitAgeNanos)));
   }
 }

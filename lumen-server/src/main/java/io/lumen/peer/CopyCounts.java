@@ -22,11 +22,15 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class CopyCounts {
   private static final long MAX_REPORT_GAP_NANOS = 4 * HomeGroup.REPORT_INTERVAL_NANOS;
 
-  private final Committer committer;
   private volatile Map<Long, Counters> countsByDiskId = Map.of();
 
   /** The counters of the other homes, by the index of the replica set. */
   private List<List<Counters>> countsBySet = List.of();
+
+  private long localDiskId;
+  private boolean wasAwaited;
+  private long waitNanos;
+  private boolean hasSpareCapacity;
 
   private static final class Counters {
     final AtomicLong copyCount = new AtomicLong();
@@ -43,12 +47,9 @@ public final class CopyCounts {
     }
   }
 
-  CopyCounts(Committer committer) {
-    this.committer = committer;
-  }
-
   /** Call it before a write is applied under the new ring. */
   public void onRingChanged(Ring ring, long localDiskId) {
+    this.localDiskId = localDiskId;
     Map<Long, Counters> counts = new HashMap<>();
     for (Member peer : ring.findCoReplicas(localDiskId)) {
       counts.put(peer.diskId(), countsByDiskId.getOrDefault(peer.diskId(), new Counters()));
@@ -75,16 +76,38 @@ public final class CopyCounts {
   /**
    * Records that a sender's writes wait for this node's credit, which it repeats while they do.
    *
-   * <p>Unless they queue for this node's disk, the limit may be the sender's own link or CPU. So a
-   * co-replica's report does not excuse the copies which that co-replica misses.
+   * <p>The limit may be the sender's own link or CPU. So a co-replica's report does not excuse the
+   * copies which that co-replica misses.
+   *
+   * @return false if this node has spare capacity, and the sender is another process
    */
-  public void recordCreditWait(long senderDiskId, long nowNanos) {
+  public boolean recordCreditWait(long senderDiskId, long nowNanos) {
+    wasAwaited = true;
+    waitNanos = nowNanos;
+    if (hasSpareCapacity && senderDiskId != localDiskId) {
+      return false;
+    }
     countsByDiskId.forEach(
         (diskId, counters) -> {
-          if (diskId != senderDiskId || committer.wasLastCommitSlow()) {
+          if (diskId != senderDiskId) {
             counters.recordSaturation(nowNanos);
           }
         });
+    return true;
+  }
+
+  /** Records that this node's disk or event loop was measured to be at its limit. */
+  public void addSaturatedNanos(long durationNanos) {
+    countsByDiskId.values().forEach(it -> it.saturatedNanos.addAndGet(durationNanos));
+  }
+
+  /** Returns whether a sender has just reported a wait. */
+  public boolean isCreditAwaited(long nowNanos) {
+    return wasAwaited && nowNanos - waitNanos < MAX_REPORT_GAP_NANOS;
+  }
+
+  public void setHasSpareCapacity(boolean hasSpareCapacity) {
+    this.hasSpareCapacity = hasSpareCapacity;
   }
 
   /** Callable from any thread. */

@@ -64,7 +64,7 @@ public final class NodeContext {
     committer =
         new Committer(
             scheduler, store, pacer, minCommitIntervalNanos, statistics.commitLatencyMicros);
-    copyCounts = new CopyCounts(committer);
+    copyCounts = new CopyCounts();
     credits = new Credits(scheduler, committer.queueTime, store.getCommitBufferBytes());
   }
 

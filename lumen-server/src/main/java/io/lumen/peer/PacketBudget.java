@@ -32,6 +32,7 @@ public final class PacketBudget {
   private static final int BUSIEST_HOME_RATIO = 4;
 
   final SenderCounter senders;
+  private double utilization;
   private double nanosPerPacket;
   private double previousNanosPerPacket;
 
@@ -46,6 +47,7 @@ public final class PacketBudget {
    * @param cpuShare the fraction of that in which it ran; low under a quota or beside other work
    */
   public void recordSample(double utilization, double cpuShare) {
+    this.utilization = utilization;
     double pressure =
         Math.clamp((utilization - UNPACED_UTILIZATION) / (1 - UNPACED_UTILIZATION), 0, 1);
     double targetNanos =
@@ -55,6 +57,11 @@ public final class PacketBudget {
     double weight = targetNanos > nanosPerPacket ? RISING_SAMPLE_WEIGHT : FALLING_SAMPLE_WEIGHT;
     previousNanosPerPacket = nanosPerPacket;
     nanosPerPacket += weight * (targetNanos - nanosPerPacket);
+  }
+
+  /** Returns the event loop's utilization in the last sample. */
+  public double getUtilization() {
+    return utilization;
   }
 
   /**

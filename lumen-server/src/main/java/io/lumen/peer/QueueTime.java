@@ -77,6 +77,11 @@ public final class QueueTime {
     return commitLimitBytes;
   }
 
+  /** Returns whether the size of a commit accounts for over three quarters of its duration. */
+  boolean isBandwidthBound(long durationNanos) {
+    return durationNanos > 4 * commitLatencyNanos;
+  }
+
   /**
    * A forwarded request waits for its coordinator's credit, and then for the homes. Writes still
    * get no more time: a sender may hold the credit of several coordinators for the same homes.

@@ -147,8 +147,10 @@ public final class ReplicaReader {
 
   /** A sender's writes wait for this node's credit. It says so again for as long as they do. */
   public void recordCreditWait(Call call) {
-    call.caller().getCreditAccounts().recordWait();
-    context.copyCounts.recordCreditWait(call.caller().getDiskId(), context.scheduler.getNanos());
+    if (context.copyCounts.recordCreditWait(
+        call.caller().getDiskId(), context.scheduler.getNanos())) {
+      call.caller().getCreditAccounts().recordWait();
+    }
   }
 
   /** Lists the keys at the start of an interval. A scan then reads them, so they need no fsync. */

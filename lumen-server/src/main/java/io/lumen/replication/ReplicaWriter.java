@@ -144,11 +144,13 @@ public final class ReplicaWriter {
   }
 
   private void scheduleRetry() {
+    context.committer.setHasWaitingWrites(true);
     context.committer.requestCommit();
     context.scheduler.schedule(RETRY_DELAY_NANOS, this::applyWaitingWrites);
   }
 
   private void applyWaitingWrites() {
+    context.committer.setHasWaitingWrites(false);
     while (!waitingWrites.isEmpty()) {
       Write write = waitingWrites.element().write();
       if (context.scheduler.getNanos() - waitingWrites.element().deadlineNanos() >= 0) {

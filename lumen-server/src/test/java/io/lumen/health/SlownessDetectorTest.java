@@ -1,5 +1,6 @@
 package io.lumen.health;
 
+import static io.lumen.health.SlownessDetector.WINDOW_NANOS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,9 +13,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class SlownessDetectorTest {
-  private static final CopyWindow COMPLETE = new CopyWindow(1_000, 990, 2);
-  private static final CopyWindow BEHIND = new CopyWindow(1_000, 989, 2);
-  private static final CopyWindow OVERLOADED = new CopyWindow(1_000, 500, 0);
+  private static final CopyWindow COMPLETE = new CopyWindow(1_000, 990, 0, WINDOW_NANOS);
+  private static final CopyWindow BEHIND = new CopyWindow(1_000, 989, 0, WINDOW_NANOS);
+  private static final CopyWindow OVERLOADED = new CopyWindow(1_000, 500, 1_000, WINDOW_NANOS);
 
   private long nowNanos;
 
@@ -48,9 +49,9 @@ class SlownessDetectorTest {
     var problems = new LocalProblems("node");
     var detector = new SlownessDetector(problems, nowNanos);
 
-    recordWindows(detector, new CopyWindow(1_000, 500, 2), false, 7);
+    recordWindows(detector, new CopyWindow(1_000, 500, 0, WINDOW_NANOS), false, 7);
     recordWindows(detector, COMPLETE, false, 1);
-    recordWindows(detector, new CopyWindow(1_000, 500, 2), false, 6);
+    recordWindows(detector, new CopyWindow(1_000, 500, 0, WINDOW_NANOS), false, 6);
 
     assertThat(problems.getProblems()).containsExactly(Problem.SLOW_NETWORK);
   }
@@ -71,7 +72,8 @@ class SlownessDetectorTest {
 
     for (int second = 5; second <= 30; second += 5) {
       assertThat(problems.getProblems()).isEmpty();
-      detector.recordDelays(SECONDS.toNanos(2), 0);
+      detector.recordDelays(
+          new DelayEvidence.Sample(SECONDS.toNanos(2), 0, 0, false), SECONDS.toNanos(second));
       detector.recordWindow(BEHIND, false, SECONDS.toNanos(second));
     }
 
@@ -86,8 +88,8 @@ class SlownessDetectorTest {
     for (int burstIndex = 0; burstIndex < 6; burstIndex++) {
       recordWindows(detector, BEHIND, false, 1);
       // The reports of the burst's dropped copies arrive with the next few writes.
-      recordWindows(detector, new CopyWindow(10, 10, 2), true, 1);
-      recordWindows(detector, new CopyWindow(10, 10, 2), false, 3);
+      recordWindows(detector, new CopyWindow(10, 10, 0, WINDOW_NANOS), true, 1);
+      recordWindows(detector, new CopyWindow(10, 10, 0, WINDOW_NANOS), false, 3);
       assertThat(problems.getProblems()).hasSize(burstIndex < 2 ? 0 : 1);
     }
     recordWindows(detector, CopyWindow.EMPTY, false, 4);
@@ -132,11 +134,26 @@ class SlownessDetectorTest {
     }
   }
 
+  /** The windows of simulator seed 160231, which ended in a verdict 11 s after the last stall. */
+  @Example
+  void isNotSlowAfterStallsIdleTimeAndAFewLateCopies() {
+    var problems = new LocalProblems("node");
+    var detector = new SlownessDetector(problems, nowNanos);
+
+    recordWindows(detector, new CopyWindow(201, 201, 0, WINDOW_NANOS), true, 2);
+    recordWindows(detector, new CopyWindow(196, 0, 0, WINDOW_NANOS), false, 5);
+    recordWindows(detector, new CopyWindow(192, 192, 0, WINDOW_NANOS), true, 1);
+    recordWindows(detector, CopyWindow.EMPTY, false, 2);
+    recordWindows(detector, new CopyWindow(12, 8, 0, WINDOW_NANOS), false, 1);
+
+    assertThat(problems.getProblems()).isEmpty();
+  }
+
   private void recordWindows(
       SlownessDetector detector, CopyWindow window, boolean hasReportedDrops, int windowCount) {
     for (int index = 0; index < windowCount; index++) {
-      detector.recordDelays(0, 0);
-      nowNanos += SlownessDetector.WINDOW_NANOS;
+      nowNanos += WINDOW_NANOS;
+      detector.recordDelays(new DelayEvidence.Sample(0, 0, 0, false), nowNanos);
       detector.recordWindow(window, hasReportedDrops, nowNanos);
     }
   }

@@ -40,6 +40,7 @@ public enum Invariant {
   EPOCH_FENCE("a parallel phase takes a request only under the homes of its sender's ring"),
   SINGLE_RING("every epoch has one ring"),
   AVAILABILITY("a key with a healthy quorum that has room does not fail"),
+  VERDICT("a home is SLOW if and only if it cannot keep up, and its problem names the cause"),
   GOODPUT("a quorum that needs slow homes acknowledges what they can store"),
   LIVENESS("without faults, the cluster serves and its ring becomes stable");
 

@@ -12,6 +12,7 @@ import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
 import io.lumen.simulation.Simulation;
 import io.lumen.simulation.load.LoadPhase;
+import io.lumen.simulation.load.VerdictPhase;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Map;
@@ -91,6 +92,9 @@ public final class SeedRun {
 
   /** Every seed with remainder 7 ends with a {@link ReplacementChecker}. */
   private static final int REPLACEMENT_SEED_INTERVAL = 10;
+
+  /** One of the other seeds in this many ends with a {@link VerdictPhase}. */
+  private static final int SEEDS_PER_VERDICT_PHASE = 8;
 
   /** The result of a seed; {@code failure} is null if it passed. */
   public record Result(
@@ -191,6 +195,7 @@ public final class SeedRun {
     Simulation simulation = cluster.getSimulation();
     cluster.getReplicas().startSampling();
     cluster.getAvailability().start();
+    new VerdictChecker(cluster).startSampling();
     var generations = new GenerationTraffic(cluster, workload, counters);
     generations.start();
     var ports = new PortTraffic(cluster, workload, generations);
@@ -273,6 +278,9 @@ public final class SeedRun {
     if (random.nextInt(SEEDS_PER_LOAD_PHASE) == 0) {
       counters.put("load phases", 1L);
       counters.put("load phases with a slow quorum", new LoadPhase(cluster).run() ? 1L : 0L);
+    } else if (random.nextInt(SEEDS_PER_VERDICT_PHASE) == 0) {
+      counters.put("verdict phases", 1L);
+      counters.put("verdict phases with a slow home", new VerdictPhase(cluster).run() ? 1L : 0L);
     }
     collectCounters();
   }

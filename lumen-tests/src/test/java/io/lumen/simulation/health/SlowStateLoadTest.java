@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.membership.NodeState;
 import io.lumen.protocol.FrameType;
-import io.lumen.simulation.Bandwidth;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.Simulation;
 import io.lumen.simulation.cluster.Gateway;
@@ -106,6 +105,23 @@ class SlowStateLoadTest {
     schedulePauses(pauseSeconds, periodSeconds);
 
     monitored.assertNoProblemsFor(RUN_SECONDS);
+  }
+
+  /** No pause is long enough for DOWN. */
+  @ParameterizedTest(name = "{0} s in every {1} s")
+  @CsvSource({"25, 26", "18, 21"})
+  void homeThatIsPausedForMostOfEachReportingPeriodIsSlow(int pauseSeconds, int periodSeconds) {
+    startCluster(Senders.DIRECT_CLIENTS);
+
+    for (int pauseIndex = 0; pauseIndex < 12; pauseIndex++) {
+      subject.getProcess().pause();
+      monitored.runSeconds(pauseSeconds);
+      assertThat(pauseIndex < 5 || isImpaired(subject)).as("pause %d", pauseIndex).isTrue();
+      subject.getProcess().resume();
+      monitored.runSeconds(periodSeconds - pauseSeconds);
+    }
+
+    monitored.assertWithin(20, "it has recovered", () -> !isImpaired(subject));
   }
 
   @Test
@@ -208,19 +224,42 @@ class SlowStateLoadTest {
     assertSubjectStaysImpaired();
   }
 
-  /** An expected-to-fail test: it passes while this known issue exists. */
-  @Test
-  void slowClientHidesSlowHome() {
+  @ParameterizedTest
+  @EnumSource
+  void slowClientDoesNotHideSlowHome(Resource resource) {
     startCluster(Senders.DIRECT_CLIENTS);
     Gateway slowClient = monitored.scenario.addClients(1).getFirst();
     monitored.cluster.getNetwork().setLinkBandwidth(slowClient.getAddress(), 200_000);
     startStream(slowClient, WRITES_PER_SECOND / 3.0);
 
-    limitCapacity(subject, Resource.DISK, 0.7);
+    limitCapacity(subject, resource, 0.7);
 
-    assertNoNodeIsImpairedFor(RUN_SECONDS);
-    monitored.cluster.getNetwork().setLinkBandwidth(slowClient.getAddress(), Bandwidth.UNLIMITED);
-    monitored.assertWithin(45, "it is SLOW", () -> isImpaired(subject));
+    monitored.assertWithin(60, "it is SLOW", () -> isImpaired(subject));
+    assertSubjectStaysImpaired();
+  }
+
+  /** The fastest home has spare capacity, but the quorum needs one of the others. */
+  @ParameterizedTest
+  @EnumSource
+  void slowestHomeIsNotSlowBesideOneSaturatedCoReplica(Resource resource) {
+    startCluster(Senders.DIRECT_CLIENTS);
+
+    limitCapacity(subject, resource, 0.35);
+    limitCapacity(monitored.nodes.get(1), resource, 0.4);
+
+    monitored.assertNoProblemsFor(RUN_SECONDS);
+  }
+
+  @Test
+  void slowestLinkIsNotSlowIfOneClientSaturatesAllLinks() {
+    startCluster(Senders.DIRECT_CLIENTS);
+    monitored.stream.setWriteRate(0);
+    startStream(monitored.cluster.getClients().getLast(), WRITES_PER_SECOND);
+
+    monitored.nodes.forEach(
+        it -> limitCapacity(it, Resource.LINK, it.equals(subject) ? 0.35 : 0.4));
+
+    monitored.assertNoProblemsFor(RUN_SECONDS);
   }
 
   @Test
