@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.lumen.storage.Libc;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -22,13 +23,19 @@ import java.util.Set;
  * @param fileCount the number of files, the current one included
  */
 record AuditFile(Path path, long maxFileBytes, int fileCount) {
-  /** Creates the file. It writes no byte, so that a node starts on a full volume. */
+  /** Creates the file. On a full volume, it leaves that to a later {@link #appendLines}. */
   void prepareFile() throws IOException {
     if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)
         && !Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
       throw new IOException("it must be a regular file, because rotation renames it");
     }
-    openChannel().close();
+    try {
+      openChannel().close();
+    } catch (IOException e) {
+      if (!Libc.isOutOfSpace(e)) {
+        throw e;
+      }
+    }
   }
 
   /** Appends all of {@code lines}, or nothing. */

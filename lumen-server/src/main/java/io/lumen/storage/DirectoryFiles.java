@@ -1,5 +1,6 @@
 package io.lumen.storage;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import io.lumen.network.WorkerThreads;
 import java.io.EOFException;
 import java.io.IOException;
@@ -109,7 +110,7 @@ abstract class DirectoryFiles implements ReadableDisk {
         "read",
         directory.resolve(fileName),
         path -> {
-          try (FileChannel channel = FileChannel.open(path, readOptions)) {
+          try (FileChannel channel = openForReading(path)) {
             int blockCount = Math.toIntExact(channel.size() / Disk.BLOCK_BYTES + 1);
             byte[] blocks = new byte[blockCount * Disk.BLOCK_BYTES];
             return Arrays.copyOf(blocks, Math.max(0, channel.read(ByteBuffer.wrap(blocks))));
@@ -123,7 +124,7 @@ abstract class DirectoryFiles implements ReadableDisk {
         "read",
         directory.resolve(fileName),
         path -> {
-          try (FileChannel channel = FileChannel.open(path, readOptions)) {
+          try (FileChannel channel = openForReading(path)) {
             for (ByteBuffer view = target.slice(); view.hasRemaining(); ) {
               if (channel.read(view, offset + view.position()) < 0) {
                 throw new EOFException("offset=" + (offset + view.position()));
@@ -132,6 +133,14 @@ abstract class DirectoryFiles implements ReadableDisk {
           }
           return path;
         });
+  }
+
+  /** With {@code data=journal} or fscrypt, ext4 silently serves direct reads from its cache. */
+  private FileChannel openForReading(Path file) throws IOException {
+    if (readOptions.contains(ExtendedOpenOption.DIRECT)) {
+      Libc.dropCachedPages(file);
+    }
+    return FileChannel.open(file, readOptions);
   }
 
   @Override

@@ -55,6 +55,7 @@ public final class Libc {
   private static final int INO_LOOKUP_BYTES = 4096;
   private static final long BTRFS_ROOT_INODE = 256;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int POSIX_FADV_DONTNEED = 4;
   private static final int ENOSPC = 28;
   private static final int EDQUOT = 122;
 
@@ -154,6 +155,17 @@ public final class Libc {
     return result == 0;
   }
 
+  /** Removes the clean pages of the file from the page cache. */
+  static void dropCachedPages(Path file) {
+    try {
+      int descriptor = openFile(file, O_RDONLY_CLOEXEC);
+      call("posix_fadvise", descriptor, 0, 0, POSIX_FADV_DONTNEED, 0);
+      call("close", descriptor, 0, 0, 0, 0);
+    } catch (IOException e) {
+      // The caller's own open reports the cause.
+    }
+  }
+
   /** Returns the size of the extents that the file shares with another, or 0 if that is unknown. */
   static long countSharedBytes(Path file) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
@@ -183,7 +195,7 @@ public final class Libc {
    * Returns whether the JDK threw {@code failure} for ENOSPC or EDQUOT, whose texts depend on the
    * locale.
    */
-  static boolean isOutOfSpace(IOException failure) {
+  public static boolean isOutOfSpace(IOException failure) {
     String message = String.valueOf(failure.getMessage());
     return message.endsWith(describeError(ENOSPC)) || message.endsWith(describeError(EDQUOT));
   }

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * <p>A pass checks that the segments ahead of the log exist. It reads the identity file, and then
  * the commits that were durable at its start, one chunk at a time on the disk's background thread.
  * The {@link LogCleaner} retires a damaged commit, which is never overwritten in place. A pass
- * completes only when that retirement is durable.
+ * continues only when that retirement is durable. It then reads the unused blocks before and after
+ * the log, because a start reads them too, and overwrites the unreadable ones with zeros.
  */
 public final class LogScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(LogScrubber.class);
@@ -40,6 +41,11 @@ public final class LogScrubber {
 
   private CommitVerifier verifier;
   private long passEnd;
+
+  /** The unused blocks in {@code [unusedPosition, unusedEnd)} remain to be read. */
+  private long unusedPosition;
+
+  private long unusedEnd;
   private long readStartNanos;
 
   /** A pass is running while this exceeds {@link #completedPass}. */
@@ -109,6 +115,8 @@ public final class LogScrubber {
     isPassRequested = ++startedPass <= requestedPass;
     verifier = createVerifier(log.getStartPosition());
     passEnd = log.getDurableEnd();
+    unusedPosition = 0;
+    unusedEnd = segments.getEnd();
     restoreSegments();
   }
 
@@ -164,6 +172,8 @@ public final class LogScrubber {
     } else if (log.getStartPosition() < cleaner.getDamageEnd()) {
       log.requireCommit();
       schedule(RETIREMENT_POLL_NANOS, this::continuePass);
+    } else if (advanceToUnusedBlock()) {
+      readUnusedChunk();
     } else {
       completedPass = startedPass;
       if (requestedPass > completedPass) {
@@ -172,10 +182,61 @@ public final class LogScrubber {
     }
   }
 
-  private void readChunk() {
+  /** Moves {@link #unusedPosition} to an unused block, and returns whether one remains. */
+  private boolean advanceToUnusedBlock() {
+    unusedPosition = Math.max(unusedPosition, segments.getFirst().start());
+    if (unusedPosition >= log.getStartPosition()) {
+      unusedPosition = Math.max(unusedPosition, log.getEndPosition());
+    }
+    return unusedPosition < unusedEnd;
+  }
+
+  private void readUnusedChunk() {
+    Segment segment = segments.getOverlapping(unusedPosition, Long.MAX_VALUE).getFirst();
+    if (segment.start() > unusedPosition) { // A start has found the previous segment missing.
+      unusedPosition = segment.start();
+      continuePass();
+      return;
+    }
+    long from = unusedPosition;
+    long limit = from < log.getStartPosition() ? log.getStartPosition() : unusedEnd;
+    int length = startRead(Math.min(limit, segment.end()) - from);
+    unusedPosition += length;
+    disk.runInBackground(
+        () -> {
+          // A retired segment may be truncated, or have been recycled meanwhile.
+          if (disk.getFileSize(segment.getFileName()) >= segment.getSize()) {
+            disk.read(segment.getFileName(), from - segment.start(), buffer.slice(0, length));
+          }
+        },
+        failure -> {
+          if (failure == null) {
+            finishRead(length);
+          } else if (reportDamage(failure)) {
+            zeroUnusedRange(segment, from, from + length);
+          }
+        });
+  }
+
+  /** Omits the blocks that a commit has taken since the read, which that commit overwrites. */
+  private void zeroUnusedRange(Segment segment, long from, long to) {
+    long start = to <= log.getStartPosition() ? from : Math.max(from, log.getEndPosition());
+    if (start >= to || segment.start() < segments.getFirst().start()) {
+      continuePass();
+    } else if (!log.tryZeroRange(segment, start, to, () -> finishRead((int) (to - from)))) {
+      schedule(RETIREMENT_POLL_NANOS, () -> zeroUnusedRange(segment, from, to));
+    }
+  }
+
+  /** Returns the length of the next read. */
+  private int startRead(long remainingBytes) {
     readStartNanos = eventLoop.getNanos();
     int maxLength = Math.min(buffer.capacity(), budget.getStepBytes() & -Disk.BLOCK_BYTES);
-    int length = (int) Math.min(maxLength, passEnd - verifier.getReadPosition());
+    return (int) Math.min(maxLength, remainingBytes);
+  }
+
+  private void readChunk() {
+    int length = startRead(passEnd - verifier.getReadPosition());
     ByteBuffer chunk = buffer.slice(0, length).order(ByteOrder.LITTLE_ENDIAN);
     List<Disk.Write> parts = segments.split(verifier.getReadPosition(), chunk);
     List<Segment> files =
@@ -202,7 +263,6 @@ public final class LogScrubber {
 
   /** A commit that was retired during the read may have been recycled, which is no damage. */
   private void onChunkVerified(int length, @Nullable Throwable failure) {
-    scrubbedBytes += length;
     if (failure != null && verifier.getVerifiedEnd() >= log.getStartPosition()) {
       Checkpoint end = log.findCheckpointAfter(verifier.getVerifiedEnd());
       log.markDamaged(verifier.getVerifiedEnd(), end.position());
@@ -212,6 +272,11 @@ public final class LogScrubber {
       }
       verifier = createVerifier(end.position());
     }
+    finishRead(length);
+  }
+
+  private void finishRead(int length) {
+    scrubbedBytes += length;
     Priority priority = isPassRequested ? Priority.SPARE_CAPACITY : Priority.MINIMUM;
     schedule(
         budget.finishStep(priority, length, eventLoop.getNanos() - readStartNanos, 0),

@@ -3,9 +3,11 @@ package io.lumen.faults;
 import static io.lumen.cli.CommandResult.createProcess;
 import static io.lumen.cli.CommandResult.runLumen;
 import static io.lumen.cli.CommandResult.runProcess;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lumen.audit.AuditLog;
 import io.lumen.cli.CommandResult;
 import io.lumen.cli.Facility;
 import io.lumen.cluster.FreePorts;
@@ -16,8 +18,10 @@ import io.lumen.storage.FileDisk;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -130,6 +134,49 @@ class EnvironmentIT extends ClusterTestBase {
 
     disk.writeFile("identity", new byte[] {1});
     assertThat(disk.readFile("identity")).containsExactly(1);
+  }
+
+  @Test
+  void auditLogStartsWithoutItsFileOnAFullVolume() throws Exception {
+    Path mountPoint = mountImage(Facility.EXT4_IMAGES, "mkfs.ext4 -q -N 64", "64m");
+    runProcess(createProcess("sh", "-c", "cd \"$0\" && touch $(seq 200)", mountPoint))
+        .assertFailure("No space left");
+    Path file = mountPoint.resolve("audit.log");
+    AuditLog log = closeAfterTest(new AuditLog(file));
+
+    log.startWriter();
+
+    assertThat(file).doesNotExist();
+    Files.delete(mountPoint.resolve("1"));
+    log.logLocalAction("reload", "ok", null);
+    waitUntil(() -> Files.readString(file).contains("reload"));
+  }
+
+  /** With this option, ext4 serves direct reads from its cache, which hides damage. */
+  @Test
+  void readsTheDiskOnExt4WithJournaledData() throws Exception {
+    String mkfs = "mkfs.ext4 -q -b 4096 \"$0\" && tune2fs -o journal_data";
+    Path mountPoint = mountImage(Facility.EXT4_IMAGES, mkfs, "64m");
+    String content = "intact".repeat(Disk.BLOCK_BYTES);
+    Files.writeString(mountPoint.resolve("segment"), content);
+    Path image = directory.resolve("image");
+    runProcess(
+            createProcess(
+                "sh", "-c", "umount \"$1\" && mount -o loop \"$0\" \"$1\"", image, mountPoint))
+        .assertSuccess();
+    FileDisk disk = closeAfterTest(FileDisk.open(mountPoint, scheduler));
+    var block = ByteBuffer.allocate(Disk.BLOCK_BYTES);
+    disk.read("segment", 0, block);
+
+    String bytes = Files.readString(image, ISO_8859_1);
+    try (var channel = FileChannel.open(image, StandardOpenOption.WRITE)) {
+      for (int offset = -1; (offset = bytes.indexOf(content, offset + 1)) >= 0; ) {
+        channel.write(ByteBuffer.wrap(toBytes("damage")), offset);
+      }
+    }
+    disk.read("segment", 0, block);
+
+    assertThat(block.array()).startsWith(toBytes("damage"));
   }
 
   /** Whether a rename needs a new directory block depends on the number of entries. */

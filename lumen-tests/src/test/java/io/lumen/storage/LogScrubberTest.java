@@ -6,7 +6,11 @@ import static io.lumen.storage.TestRecords.createReadings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.protocol.ScrubStatus;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +127,51 @@ class LogScrubberTest {
 
     assertThat(harness.failures).singleElement().asString().contains("missing or truncated");
     assertThat(harness.store.getScrubber().getStatus().completedPass()).isZero();
+  }
+
+  /** A start reads every block after the log's end, and some before its start. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overwritesABadSectorOutsideTheLog(boolean isAhead) {
+    var harness = new StoreHarness(1);
+    Set<String> badSectors = new HashSet<>();
+    reopenWithBadSectors(harness, badSectors);
+    harness.writeDurably(createReadings(0, 1, 1, 200));
+    // The scrub retires the first commit, which leaves its sector just before the log's start.
+    String fileName =
+        isAhead ? harness.listSegments().getLast() : harness.listSegments().getFirst();
+    badSectors.add(fileName);
+
+    assertThat(scrub(harness).damageCount()).isPositive();
+
+    reopenWithBadSectors(harness, badSectors);
+    assertThat(harness.store.getLossReason()).isNull();
+    harness.assertContent();
+  }
+
+  /** The first block of each file in {@code fileNames} is unreadable until it is zeroed. */
+  private static void reopenWithBadSectors(StoreHarness harness, Set<String> fileNames) {
+    harness.disk.killProcess();
+    Disk disk = harness.disk.open(harness);
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("zeroRange") && arguments[1].equals(0L)) {
+            fileNames.remove((String) arguments[0]);
+          } else if (method.getName().equals("read")
+              && arguments[1].equals(0L)
+              && fileNames.contains((String) arguments[0])) {
+            throw new StorageException("Input/output error: path=" + arguments[0]);
+          }
+          return method.invoke(disk, arguments);
+        };
+    var failingDisk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
+    harness.store =
+        RecordStore.open(
+            failingDisk, harness.config, "node", "rack", harness.random, harness, harness.workers);
+    harness.store.setListener(harness);
   }
 
   private static StoreHarness createLoadedStore(long seed) {
