@@ -16,7 +16,13 @@ import java.util.List;
 
 /** The records of the listed keys of a {@link Selection}, which it reads from a running cluster. */
 public final class KeyListSource extends ExportSource {
-  private static final int BATCH_KEYS = 5000;
+  private static final int MAX_BATCH_KEYS = 5000;
+
+  /**
+   * A result is on the heap as replies, as a list that is being doubled, and as rows. Any key may
+   * have the largest value, whatever the earlier ones had.
+   */
+  private static final int HEAP_BYTES_PER_KEY = 8 * Records.MAX_BYTES;
 
   private static final Duration DECLARATION_INTERVAL = Duration.ofMinutes(1);
 
@@ -33,7 +39,8 @@ public final class KeyListSource extends ExportSource {
     this.client = client;
     this.selection = selection;
     keys = selection.findListedKeys();
-    window = new TransferWindow(1, BATCH_KEYS, retryTimeout);
+    long fittingKeyCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_KEY;
+    window = new TransferWindow(1, Math.clamp(fittingKeyCount, 1, MAX_BATCH_KEYS), retryTimeout);
   }
 
   @Override

@@ -40,6 +40,32 @@ class ExportMemoryIT extends ClusterTestBase {
     }
   }
 
+  /** The small values come first, so their size says nothing about the later ones. */
+  @Test
+  void exportOfListedKeysFitsASmallHeap() throws Exception {
+    startCluster(3);
+    writeKeys(1);
+    List<String> keys = IntStream.range(0, KEY_COUNT).mapToObj(index -> "key-" + index).toList();
+    for (int start = KEY_COUNT / 2; start < KEY_COUNT; start += 50) {
+      List<Reading> readings =
+          keys.subList(start, start + 50).stream()
+              .map(key -> new Reading(key, 2, new byte[Limits.MAX_VALUE_BYTES]))
+              .toList();
+      waitUntil(() -> client.putAll(readings).stream().allMatch(Outcome.SAVED::equals));
+    }
+    Path list = Files.write(directory.resolve("keys.txt"), keys);
+    Path file = directory.resolve("export.jsonl");
+    String seed = "--seed=" + cluster.getNode("node-0").getAddress();
+    ProcessBuilder export = createLumenProcess("export", file, "--keys", list, seed);
+    export.command().add(1, "-Xmx64m");
+
+    runProcess(export).assertSuccess();
+
+    try (Stream<String> lines = Files.lines(file)) {
+      assertThat(lines.count()).isEqualTo(KEY_COUNT);
+    }
+  }
+
   private static Reading createReading(int index) {
     return new Reading("key-" + index, 1, new byte[index % 50 == 0 ? Limits.MAX_VALUE_BYTES : 1]);
   }
