@@ -78,6 +78,7 @@ public final class ReadRound extends Round {
   private @Nullable WriteBack winningValues;
   private int openWriteBackCount;
   private boolean needsValues;
+  private int minorityMask;
 
   /** The worst result of any key so far. */
   private Result result = Result.COMPLETE;
@@ -125,6 +126,11 @@ public final class ReadRound extends Round {
   /** Returns whether the homes have differed on the newest version of a key. */
   public boolean hasFoundStaleHome() {
     return newestVersions != null;
+  }
+
+  /** Returns the voters that have reported a version which needed a write-back. */
+  public int getMinorityMask() {
+    return minorityMask;
   }
 
   private int getAwaitedMask() {
@@ -195,6 +201,7 @@ public final class ReadRound extends Round {
     } else if (needsWriteBack(newestMask & ~laterTimeMask)
         && (hasConflict || isResolving || !listener.isCover(index))) {
       needsValues |= exceptions != null && exceptions.isTruncated(index);
+      minorityMask |= newestMask;
       getNewestVersions().addRecord(index, newestOffset, newestMask);
     } else if (isResolving && Records.getSequence(votes.getBuffer(), newestOffset) >= 0) {
       // The home with the other value may be catching up, and so have no vote.

@@ -24,6 +24,9 @@ final class ReadBatch extends Batch {
   private int maxAttemptKeys = RecordBatch.MAX_RECORDS;
   private boolean needsWholeValues;
 
+  /** The homes with a version whose write-back has failed in the last attempt. */
+  private int minorityMask;
+
   /** The keys with two values, or null. They are read last, as they may wait for a third home. */
   private @Nullable BitSet conflictSlots;
 
@@ -55,13 +58,24 @@ final class ReadBatch extends Batch {
             .coordinator()
             .read(
                 homes,
-                isResolving ? homes.getVotingMask() : homeMask,
+                isResolving ? homes.getVotingMask() : excludeMinorityHome(homeMask),
                 keys,
                 attempt.count,
                 getDeadlineNanos(),
                 selectConflictPolicy(isResolving),
                 attempt);
     return attempt;
+  }
+
+  /**
+   * Full homes refuse the write-back of a version that only one home holds. Their own votes are a
+   * quorum that needs none, so one attempt asks only them.
+   */
+  private int excludeMinorityHome(int homeMask) {
+    HomeGroup homes = destination.homes();
+    int otherMask = homeMask & ~Integer.lowestOneBit(minorityMask);
+    minorityMask = 0;
+    return homes.isQuorum(otherMask) && !homes.hasCapacity(homeMask) ? otherMask : homeMask;
   }
 
   private boolean hasOnlyConflicts() {
@@ -166,6 +180,9 @@ final class ReadBatch extends Batch {
 
     @Override
     public void onEnd(Round.Result result) {
+      if (round instanceof ReadRound read && answeredCount < count) {
+        minorityMask = read.getMinorityMask();
+      }
       boolean hasOmittedKeys =
           !route.isDirect() && result == Round.Result.COMPLETE && answeredCount < count;
       if ((answeredCount == count || hasOmittedKeys) && !isDone()) {

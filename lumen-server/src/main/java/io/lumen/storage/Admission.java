@@ -64,13 +64,15 @@ public final class Admission {
 
     /**
      * Returns the part of the disk's recovery reserve that this purpose leaves unused. A copy gets
-     * half, because the last batch that an equal disk has admitted reaches into the reserve.
+     * half, because the last batch that an equal disk has admitted reaches into the reserve. A
+     * further quarter is for erasure alone.
      */
     long computeKeptReserveBytes(long reserveBytes) {
       return switch (this) {
-        case WRITE, OVERWRITE, OVERWRITE_IN_PLACE, REPAIR -> reserveBytes;
-        case COPY -> reserveBytes / 2;
-        case ERASURE, RECOVERY -> 0;
+        case WRITE, OVERWRITE, OVERWRITE_IN_PLACE, REPAIR -> reserveBytes * 5 / 4;
+        case COPY -> reserveBytes * 3 / 4;
+        case RECOVERY -> reserveBytes / 4;
+        case ERASURE -> 0;
       };
     }
 

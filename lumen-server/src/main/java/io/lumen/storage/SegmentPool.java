@@ -183,7 +183,7 @@ final class SegmentPool {
   }
 
   private boolean lacksOverwriteSpace() {
-    return isDiskFull && liveBytes > 0 && getGrowthAllowanceBytes(liveBytes, Purpose.RECOVERY) < 0;
+    return isDiskFull && liveBytes > 0 && getGrowthAllowanceBytes(liveBytes, Purpose.ERASURE) < 0;
   }
 
   /** Reports the durable start of the log and the size of the live records. */

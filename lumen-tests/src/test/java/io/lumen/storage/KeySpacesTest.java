@@ -109,6 +109,29 @@ class KeySpacesTest {
     assertThat(readSpace(harness, 1)).containsOnly(Map.entry("key", first));
   }
 
+  /** A limit of the manual: a closed cut-off cannot be recomputed, so no write displaces it. */
+  @Test
+  void spacesKeepTheirMemoryWhileNewKeysAreRefused() {
+    var harness = new StoreHarness(1, StorageConfig.TINY.withMemoryLimitBytes(1 << 20));
+    KeySpaces spaces = harness.store.getSpaces();
+    for (int first = 0; spaces.hasMemory(10_000, false); first += 10) {
+      List<Version> versions = TestRecords.createReadings(first, first + 10, 1, 900);
+      spaces.mergeRecords(1, toBuffer(TestRecords.createBatch(versions)));
+      harness.commit();
+      harness.simulation.runFor(20 * StoreHarness.MILLISECOND_NANOS);
+    }
+    long spaceBytes = spaces.getRecordBytes();
+
+    for (int first = 0; first < KEY_COUNT; first += 10) {
+      harness.tryWrite(TestRecords.createReadings(first, first + 10, 1, 900), false);
+      harness.commit();
+      harness.simulation.runFor(20 * StoreHarness.MILLISECOND_NANOS);
+    }
+
+    assertThat(harness.store.getRecordCount()).isBetween(1L, KEY_COUNT / 2L);
+    assertThat(spaces.getRecordBytes()).isEqualTo(spaceBytes);
+  }
+
   /** The index objects of these 18 KB of records take about 30 times as much heap. */
   @Test
   void refusesGrowthBeyondTheHeapQuota() {

@@ -69,23 +69,27 @@ class ErasurePullTest extends RawRecordFixture {
     node.restartWithMemoryLimit(1);
     cluster.waitUntilStable();
 
-    deleteAndEnlargeWithoutNode();
+    deleteAndEnlargeWithoutNode(LARGE_VALUE);
 
     assertErasedInTenMinutes();
     assertNodeHolds(node, otherRecord);
   }
 
+  @Test
+  void catchUpLeavesDiskSpaceForAnErasure() {
+    fillRecoveryReserve(200, 1000);
+
+    deleteAndEnlargeWithoutNode(new byte[2500]);
+
+    assertErasedInTenMinutes();
+    node.getDisk().setFull(false);
+  }
+
   /** The delay is a known issue of the manual. */
   @Test
   void diskWithoutARecoveryReserveErasesOnlyWhenSpaceReturns() {
-    node.getDisk().setFull(true);
-    node.kill();
-    for (int index = 0; index < 100; index++) {
-      saveRecords(new RecordList().add(createKey("filler-" + index), 1, new byte[8000]));
-    }
-    node.start();
-    cluster.waitUntilStable();
-    deleteAndEnlargeWithoutNode();
+    fillRecoveryReserve(100, 8000);
+    deleteAndEnlargeWithoutNode(LARGE_VALUE);
     runForSeconds(600);
     assertThat(node.getDisk().containsBytes(DELETED_VALUE)).isTrue();
     assertThat(node.getNode().getStore().isErasurePending()).isFalse();
@@ -101,11 +105,22 @@ class ErasurePullTest extends RawRecordFixture {
     node.restartWithMemoryLimit(1);
   }
 
-  private void deleteAndEnlargeWithoutNode() {
+  private void fillRecoveryReserve(int recordCount, int valueBytes) {
+    node.getDisk().setFull(true);
+    node.kill();
+    for (int index = 0; index < recordCount; index++) {
+      saveRecords(new RecordList().add(createKey("filler-" + index), 1, new byte[valueBytes]));
+    }
+    node.start();
+    cluster.waitUntilStable();
+    assertThat(node.getNode().getStore().getRecordCount()).isLessThan(recordCount);
+  }
+
+  private void deleteAndEnlargeWithoutNode(byte[] value) {
     isolateNodes(List.of(node));
     runForSeconds(10);
     saveRecords(new RecordList().addDeletion(KEY, 1));
-    saveRecords(new RecordList().add(KEY, 2, LARGE_VALUE).add(OTHER_KEY, 2, LARGE_VALUE));
+    saveRecords(new RecordList().add(KEY, 2, value).add(OTHER_KEY, 2, value));
     node.getProcess().resetConnections();
     cluster.getNetwork().heal();
   }

@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Partitions;
+import io.lumen.routing.ReadResult;
+import io.lumen.routing.Router;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +87,36 @@ class FullDiskCatchUpTest extends RawRecordFixture {
     assertThat(cluster.join(cluster.getRequests().read(getNode(1).getGateway(), meters)))
         .doesNotContain(CheckedRequests.FAILED);
     getNode(2).start();
+    cluster.waitUntilStable();
+  }
+
+  /** Writes that have timed out leave such records. */
+  @ParameterizedTest(name = "isHolderFull={0}")
+  @ValueSource(booleans = {false, true})
+  void twoFullHomesAnswerForRecordsThatOnlyTheThirdHolds(boolean isHolderFull) {
+    startCluster(3);
+    getNode(1).getDisk().setFull(true);
+    getNode(2).getDisk().setFull(true);
+    List<byte[]> keys = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      keys.add((Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8));
+      storeRecords(getNode(0), new RecordList().add(keys.getLast(), 1, new byte[8000]));
+    }
+    getNode(0).getDisk().setFull(isHolderFull);
+    runForSeconds(30);
+
+    for (byte[] key : keys) {
+      var read = new CompletableFuture<CompletableFuture<ReadResult>>();
+      Router router = getNode(0).getNode().getRouter();
+      getNode(0)
+          .getGateway()
+          .thread()
+          .execute(() -> read.complete(router.readEach(new RecordList().addKey(key))));
+      assertThat(cluster.join(read.thenCompose(result -> result)).failures()).isEmpty();
+    }
+
+    assertThat(getNode(1).getNode().getStore().getRecordCount()).isLessThan(keys.size());
+    cluster.getNodes().forEach(node -> node.getDisk().setFull(false));
     cluster.waitUntilStable();
   }
 
