@@ -38,8 +38,17 @@ public final class PrefixCounts {
     }
   }
 
+  /** The query's keys have too many prefixes. */
+  static final class TooManyPrefixesException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    private TooManyPrefixesException(String message) {
+      super(message);
+    }
+  }
+
   static IllegalArgumentException createSizeFailure() {
-    return new IllegalArgumentException(
+    return new TooManyPrefixesException(
         "the silent keys have over %d prefixes, or over %d bytes of them; use a shorter prefix, or a pattern"
             .formatted(MAX_PREFIX_COUNT, MAX_PREFIX_BYTES));
   }

@@ -145,9 +145,12 @@ public final class SharedCounts {
             });
   }
 
-  private static ByteSink encodeFailure(Throwable failure) {
-    if (failure instanceof IllegalArgumentException) {
+  static ByteSink encodeFailure(Throwable failure) {
+    if (failure instanceof PrefixCounts.TooManyPrefixesException) {
       return createReply(State.TOO_MANY_PREFIXES);
+    } else if (!(failure instanceof LumenException)) {
+      System.getLogger(SharedCounts.class.getName())
+          .log(System.Logger.Level.ERROR, "A count of silent keys failed unexpectedly", failure);
     }
     Outcome outcome = failure instanceof LumenException e ? e.getOutcome() : Outcome.UNAVAILABLE;
     return createReply(State.FAILED).putByte(outcome.ordinal());

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lumen.storage.Libc;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executors;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -22,6 +24,8 @@ import org.slf4j.LoggerFactory;
  * CPU. The monitoring thread is exempt, and so the kernel's placement of it selects that CPU.
  */
 public final class CompilerPriority {
+  private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
+
   /** The kernel truncates the name to 15 characters. */
   private static final String C2_THREAD_NAME_PREFIX = "C2 Compiler";
 
@@ -58,23 +62,25 @@ public final class CompilerPriority {
         }
       }
     } catch (IOException e) {
-      LoggerFactory.getLogger(CompilerPriority.class)
-          .warn("Cannot lower the compiler's priority, so the start is slower: {}", e.toString());
+      LOG.warn("Cannot lower the compiler's priority, so the start is slower: {}", e.toString());
     }
   }
 
   private void updateAffinity() {
     compilerUtilization = 0;
-    sampler.sampleLoad(System.nanoTime());
     try {
+      sampler.sampleLoad(System.nanoTime());
       if (compilerUtilization >= MIN_BUSY_UTILIZATION && CpuQuota.readCpuCount(Path.of("/")) < 1) {
         confineThreads();
       } else if (!confinedThreads.isEmpty()) {
         setAffinity(listOtherThreads(), Libc.getOwnAffinity());
         confinedThreads = List.of();
       }
-    } catch (IOException endedThreadOrNoFreeDescriptor) {
+    } catch (IOException | DirectoryIteratorException endedThreadOrNoFreeDescriptor) {
       // The next update repeats it.
+    } catch (RuntimeException e) {
+      // The executor would silently cancel all later updates.
+      LOG.error("Cannot update the threads' CPU affinity", e);
     }
   }
 
