@@ -1,12 +1,11 @@
 package io.lumen.network;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The threads of a {@link ParallelStage}: an event loop and its workers. Each one reads, decrypts
  * and processes a group of frames by itself, so that no record moves between caches. The workers
- * start with the first phase, and sleep while there is no input for them.
+ * sleep while there is no input for them.
  *
  * <p>Invariant: an input returns to the queue only after its frames have a ticket, so the frames of
  * one connection keep their order.
@@ -22,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class ReaderPool {
   /** A group of this size stays in the L2 cache until its records are in the table and the log. */
   private static final int GROUP_BYTES = 256 << 10;
+
+  /** The direct buffers of one thread. */
+  public static final int THREAD_BUFFER_BYTES =
+      SocketInput.READ_BYTES + GROUP_BYTES + SocketInput.RESERVE_BYTES;
 
   /** Smaller groups would cost more for each record than they gain at the end of a phase. */
   private static final int MIN_GROUP_BYTES = 64 << 10;
@@ -35,6 +38,7 @@ public final class ReaderPool {
   private static final long MAX_PHASE_NANOS = TimeUnit.MICROSECONDS.toNanos(2000);
 
   private final int threadCount;
+  private final ExecutorService workerPool;
   private final int maxPhaseBytes;
   private final List<Reader> readers = new ArrayList<>();
   private volatile boolean isStopped;
@@ -53,6 +57,7 @@ public final class ReaderPool {
   /** A phase reads about {@code maxPhaseBytes} at most. */
   public ReaderPool(int workerCount, int maxPhaseBytes) {
     threadCount = workerCount + 1;
+    workerPool = WorkerThreads.startFixedPool("lumen-worker", workerCount);
     this.maxPhaseBytes = maxPhaseBytes;
   }
 
@@ -87,16 +92,17 @@ public final class ReaderPool {
   }
 
   private void startWorkers(ParallelStage stage) {
-    ThreadFactory factory = new DefaultThreadFactory("lumen-worker", true);
     for (int index = 0; index < threadCount; index++) {
-      readers.add(new Reader(stage, index, factory));
+      readers.add(new Reader(stage, index));
     }
-    readers.subList(1, threadCount).forEach(reader -> reader.thread.start());
+    readers.get(0).thread = Thread.currentThread();
+    readers.subList(1, threadCount).forEach(reader -> workerPool.execute(reader::runWorker));
   }
 
   void stopWorkers() {
     isStopped = true;
     readers.forEach(Reader::signalThread);
+    workerPool.shutdown();
   }
 
   private void wakeReaders(int count) {
@@ -161,7 +167,7 @@ public final class ReaderPool {
 
   /** The state of one thread. Index 0 is the event loop. */
   private final class Reader {
-    final Thread thread;
+    volatile @Nullable Thread thread;
     private final ParallelStage stage;
     private final int index;
     private final List<SocketInput> backloggedInputs = new ArrayList<>();
@@ -178,13 +184,13 @@ public final class ReaderPool {
 
     private volatile boolean isSignaled;
 
-    Reader(ParallelStage stage, int index, ThreadFactory factory) {
+    Reader(ParallelStage stage, int index) {
       this.stage = stage;
       this.index = index;
-      thread = index == 0 ? Thread.currentThread() : factory.newThread(this::runWorker);
     }
 
     private void runWorker() {
+      thread = Thread.currentThread();
       while (!isStopped) {
         processGroups();
         waitForSignal();

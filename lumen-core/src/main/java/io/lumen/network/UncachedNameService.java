@@ -22,7 +22,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -43,25 +44,35 @@ record UncachedNameService(EventLoop eventLoop) implements HostResolver.NameServ
   private static final Pattern NAME_SERVER_LINE =
       Pattern.compile("(?m)^nameserver[ \\t]+([^\\s#;]+)");
 
-  /** Each host has at most one lookup in flight, which bounds the threads. */
+  /** Each host has at most one lookup in flight, which bounds the threads. The first one stays. */
   private static final Executor LOOKUP_THREADS =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("lumen-resolver", true));
+      new ThreadPoolExecutor(
+          1,
+          Integer.MAX_VALUE,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          new DefaultThreadFactory("lumen-resolver", true));
 
   @Override
   public void lookUpHost(String name, Consumer<List<InetAddress>> callback) {
-    LOOKUP_THREADS.execute(
-        () -> {
-          List<InetAddress> addresses =
-              IS_JDK_CACHE_SHORT
-                  ? List.of()
-                  : queryDns(
-                      new DnsNameResolverBuilder(eventLoop)
-                          .nameServerProvider(
-                              new SequentialDnsServerAddressStreamProvider(
-                                  readNameServers(RESOLV_CONF))),
-                      name);
-          callback.accept(addresses.isEmpty() ? queryJdk(name) : addresses);
-        });
+    try {
+      LOOKUP_THREADS.execute(() -> callback.accept(queryAddresses(name)));
+    } catch (OutOfMemoryError threadLimitReached) {
+      callback.accept(List.of());
+    }
+  }
+
+  private List<InetAddress> queryAddresses(String name) {
+    List<InetAddress> addresses =
+        IS_JDK_CACHE_SHORT
+            ? List.of()
+            : queryDns(
+                new DnsNameResolverBuilder(eventLoop)
+                    .nameServerProvider(
+                        new SequentialDnsServerAddressStreamProvider(readNameServers(RESOLV_CONF))),
+                name);
+    return addresses.isEmpty() ? queryJdk(name) : addresses;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.lumen.network;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -11,8 +12,8 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fork-join pool for the steps that an event loop can run in parallel. Its threads start on
- * demand, block while they are idle, and end after a minute without work.
+ * A fork-join pool for the steps that an event loop can run in parallel. Its threads block while
+ * they are idle.
  *
  * <p>Invariant: {@link Job#join} runs every task that no worker has started, so a job never waits
  * for a thread that is asleep or busy with another job.
@@ -29,6 +30,7 @@ public final class WorkerThreads {
   private final int workerCount;
   private final Executor executor;
 
+  /** Its threads start on demand, and end after a minute without work. */
   public WorkerThreads(int workerCount) {
     this(workerCount, createPool(workerCount));
   }
@@ -39,7 +41,33 @@ public final class WorkerThreads {
     this.executor = executor;
   }
 
-  private static Executor createPool(int workerCount) {
+  /**
+   * Returns a pool whose threads run until its shutdown. A node starts all threads at its own
+   * start, because at a limit such as {@code pids.max} a later one would halt it under load.
+   */
+  public static ThreadPoolExecutor startFixedPool(String threadName, int threadCount) {
+    var executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            Math.max(1, threadCount),
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(threadName, true));
+    executor.prestartAllCoreThreads();
+    return executor;
+  }
+
+  /** As {@link #startFixedPool}, for the constructor's {@code executor}. */
+  public static ThreadPoolExecutor startWorkerPool(int workerCount) {
+    ThreadPoolExecutor executor = createPool(workerCount);
+    executor.allowCoreThreadTimeOut(false);
+    executor.setCorePoolSize(workerCount);
+    executor.prestartAllCoreThreads();
+    return executor;
+  }
+
+  private static ThreadPoolExecutor createPool(int workerCount) {
     var executor =
         new ThreadPoolExecutor(
             Math.max(1, workerCount),

@@ -7,6 +7,7 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.Outcome;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.SilenceFilter;
+import io.lumen.routing.ByteSemaphore;
 import io.lumen.routing.Router;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,13 +20,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The watches of a node's viewers. Those with the same filter share one {@link SilentSet}.
  *
  * <p>Invariant: after each refresh, a watch's viewers together retain no more than one outdated set
- * of the largest size, which is what viewers that keep up need. The slowest are ended beyond that.
+ * of the largest size, which is what viewers that keep up need. The slowest are ended beyond that,
+ * and whenever all watches together exceed their quota. If that is not enough, the watch fails.
  */
 public final class SharedWatches {
   private static final int MAX_FILTER_COUNT = 4;
@@ -33,13 +36,30 @@ public final class SharedWatches {
 
   private final Router router;
   private final long maxSetBytes;
+  private final LongSupplier quotaBytes;
+  private final ByteSemaphore steps;
   private final Map<ByteBuffer, Watch> watchesByFilter = new HashMap<>();
   private int viewerCount;
 
-  /** {@code maxBytes} bounds the silent keys of all watches together. */
-  public SharedWatches(Router router, long maxBytes) {
+  /**
+   * {@code maxBytes} bounds the silent keys of all watches together. {@code quotaBytes} returns the
+   * present limit on all that they retain.
+   */
+  public SharedWatches(Router router, long maxBytes, LongSupplier quotaBytes) {
     this.router = router;
+    this.quotaBytes = quotaBytes;
     maxSetBytes = maxBytes / MAX_FILTER_COUNT;
+    steps = new ByteSemaphore(router.getEnvironment().scheduler(), maxSetBytes / 4);
+  }
+
+  private long getFreeBytes() {
+    return quotaBytes.getAsLong()
+        - watchesByFilter.values().stream().mapToLong(Watch::getChargedBytes).sum();
+  }
+
+  private String describeExhaustedQuota() {
+    return "the watches and cut-offs of this node leave no heap for this one; use a pattern, or another node: quotaBytes=%d"
+        .formatted(quotaBytes.getAsLong());
   }
 
   /** The caller must close the viewer. It throws {@link LumenException} if there are too many. */
@@ -52,8 +72,10 @@ public final class SharedWatches {
           Outcome.OVERLOADED,
           "a node serves %d watches with %d different filters; use another node"
               .formatted(MAX_VIEWER_COUNT, MAX_FILTER_COUNT));
+    } else if (getFreeBytes() < SilenceEvents.POSITION_BYTES + SilentSet.ARRAY_BYTES) {
+      throw new LumenException(Outcome.OVERLOADED, describeExhaustedQuota());
     } else if (watch == null) {
-      watch = new Watch(key, new SilentSet(filter, maxSetBytes));
+      watch = new Watch(key, filter);
       watchesByFilter.put(key, watch);
       router.getEnvironment().scheduler().execute(watch::refreshSet);
     }
@@ -72,9 +94,26 @@ public final class SharedWatches {
     long refreshCount;
     boolean isRefreshing = true;
 
-    Watch(ByteBuffer key, SilentSet set) {
+    /** The set and its outdated snapshots at their last count, plus all later snapshots. */
+    long snapshotBytes = SilentSet.ARRAY_BYTES;
+
+    Watch(ByteBuffer key, SilenceFilter filter) {
       this.key = key;
-      this.set = set;
+      set = new SilentSet(filter, maxSetBytes, this::chargeSnapshots);
+    }
+
+    long getChargedBytes() {
+      return snapshotBytes + (long) viewers.size() * SilenceEvents.POSITION_BYTES;
+    }
+
+    private void chargeSnapshots(long byteCount) {
+      snapshotBytes += byteCount;
+      if (getFreeBytes() < 0) {
+        endSlowViewers();
+        if (viewers.isEmpty()) {
+          throw new IllegalArgumentException(describeExhaustedQuota());
+        }
+      }
     }
 
     /** After a failure, {@link #nextRefresh} stays failed, and ends every viewer. */
@@ -93,7 +132,11 @@ public final class SharedWatches {
                 CompletableFuture<Void> refresh = nextRefresh;
                 isRefreshing = false;
                 if (failure != null) {
-                  watchesByFilter.remove(key, this);
+                  // A stalled connection keeps its viewer for a while.
+                  for (Viewer viewer : List.copyOf(viewers)) {
+                    viewer.dropPosition(LumenException.unwrap(failure).getMessage());
+                  }
+                  endIfUnused();
                   refresh.completeExceptionally(failure);
                   return;
                 }
@@ -117,16 +160,29 @@ public final class SharedWatches {
     }
 
     private void endSlowViewers() {
-      long freeBytes =
+      long maxOutdatedBytes =
           maxSetBytes + (long) Partitions.COUNT * SilenceEvents.SNAPSHOT_OVERHEAD_BYTES;
+      long availableBytes = getFreeBytes() + getChargedBytes() - set.getRetainedBytes();
+      long outdatedBytes = 0;
+      long keptCount = 0;
+      String endReason = null;
+      snapshotBytes = set.getRetainedBytes();
       Set<RecordList> countedSnapshots = Collections.newSetFromMap(new IdentityHashMap<>());
       viewers.sort(Comparator.comparingLong(viewer -> -viewer.oldestRefreshNumber));
       for (Viewer viewer : List.copyOf(viewers)) {
-        if (freeBytes >= 0) {
-          freeBytes -= Objects.requireNonNull(viewer.events).countRetainedBytes(countedSnapshots);
+        if (endReason == null) {
+          outdatedBytes +=
+              Objects.requireNonNull(viewer.events).countRetainedBytes(countedSnapshots);
+          if (outdatedBytes > maxOutdatedBytes) {
+            endReason = "the stream was read too slowly; reconnect, or use a pattern";
+          } else if (outdatedBytes + ++keptCount * SilenceEvents.POSITION_BYTES > availableBytes) {
+            endReason = describeExhaustedQuota();
+          } else {
+            snapshotBytes = set.getRetainedBytes() + outdatedBytes;
+          }
         }
-        if (freeBytes < 0) {
-          viewer.dropPosition();
+        if (endReason != null) {
+          viewer.dropPosition(endReason);
         }
       }
     }
@@ -139,6 +195,7 @@ public final class SharedWatches {
     /** Null once the viewer was too slow, or is closed. */
     private @Nullable SilenceEvents events;
 
+    private @Nullable String endReason;
     private CompletableFuture<Void> awaitedRefresh;
 
     /** The latest refresh when its last complete round began. It retains no older snapshot. */
@@ -160,11 +217,8 @@ public final class SharedWatches {
     public CompletableFuture<Boolean> runStep(SilenceEvents.Listener listener) {
       return awaitedRefresh
           .thenCompose(
-              unused -> {
-                roundRefreshNumber =
-                    roundRefreshNumber < 0 ? watch.refreshCount : roundRefreshNumber;
-                return getPosition().runStep(router, listener);
-              })
+              unused ->
+                  steps.runTask(() -> startStep(listener), () -> getPosition().getStepBytes()))
           .thenApply(
               isRoundEnded -> {
                 if (isRoundEnded) {
@@ -176,22 +230,27 @@ public final class SharedWatches {
               });
     }
 
+    private CompletableFuture<Boolean> startStep(SilenceEvents.Listener listener) {
+      roundRefreshNumber = roundRefreshNumber < 0 ? watch.refreshCount : roundRefreshNumber;
+      return getPosition().runStep(router, listener);
+    }
+
     private SilenceEvents getPosition() {
       if (events == null) {
-        throw new LumenException(
-            Outcome.OVERLOADED, "the stream was read too slowly; reconnect, or use a pattern");
+        throw new LumenException(Outcome.OVERLOADED, String.valueOf(endReason));
       }
       return events;
     }
 
-    private void dropPosition() {
+    private void dropPosition(@Nullable String reason) {
+      endReason = reason;
       events = null;
       watch.viewers.remove(this);
     }
 
     /** Call it once. */
     public void close() {
-      dropPosition();
+      dropPosition("the viewer is closed");
       viewerCount--;
       watch.endIfUnused();
     }

@@ -37,6 +37,9 @@ public final class SilenceEvents {
   /** The objects and array headers of one {@link RecordList}. */
   static final int SNAPSHOT_OVERHEAD_BYTES = 160;
 
+  /** The heap of {@link #reportedVersions}, and of the other fields. */
+  static final int POSITION_BYTES = Partitions.COUNT * Integer.BYTES + (4 << 10);
+
   /** A key's array, buffer, version and hash entry, with a key of typical length. */
   private static final int UNLISTED_KEY_BYTES = 192;
 
@@ -89,6 +92,7 @@ public final class SilenceEvents {
   private final BitSet unknownPartitions = new BitSet();
   private int nextPartition;
   private int stepKeyCount;
+  private long stepBytes;
 
   /** {@code silentKeys} are those whose last event in an earlier watch was SILENT. */
   public SilenceEvents(SilentSet set, Collection<byte[]> silentKeys) {
@@ -132,6 +136,11 @@ public final class SilenceEvents {
         }
       }
     }
+    // Each key is in a list that has been doubled, and in the read's result or an event.
+    stepBytes = 4L * keys.getByteCount();
+    for (Slice slice : slices) {
+      stepBytes += 4L * slice.arrived().getByteCount() + 2 * SNAPSHOT_OVERHEAD_BYTES;
+    }
     return router
         .readEach(keys)
         .thenApply(
@@ -139,6 +148,11 @@ public final class SilenceEvents {
               slices.forEach(slice -> reportSlice(slice, read, listener));
               return tryEndRound(listener);
             });
+  }
+
+  /** Returns about how much heap the latest step takes until it has ended. */
+  long getStepBytes() {
+    return stepBytes;
   }
 
   /**

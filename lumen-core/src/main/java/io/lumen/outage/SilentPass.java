@@ -2,14 +2,18 @@ package io.lumen.outage;
 
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
+import io.lumen.protocol.Limits;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
 import io.lumen.routing.Router;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,6 +33,16 @@ final class SilentPass {
 
   /** One request lists this many keys, so a joined range takes one round trip. */
   private static final int MAX_JOINED_KEYS = 2000;
+
+  /** The objects of one partition in the summaries of three homes. */
+  private static final int SUMMARY_BYTES_PER_PARTITION = 400;
+
+  /** The longest key is in the lists of three homes, and in the page. */
+  private static final int LISTING_BYTES_PER_KEY =
+      4 * (Records.HEADER_BYTES + Limits.MAX_KEY_BYTES);
+
+  /** The keys of a range may have changed since its summary. */
+  private static final int MIN_PAGE_KEYS = 32;
 
   interface Visitor {
     /** Takes what the summary has, and returns which of its partitions must be listed. */
@@ -107,7 +121,11 @@ final class SilentPass {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage composes the nested future.
   private CompletableFuture<Void> summarizeRange(PartitionRange range) {
-    return SilentSummary.request(router, range, query)
+    return router
+        .getListingSemaphore()
+        .runTask(
+            () -> SilentSummary.request(router, range, query),
+            () -> (long) range.getSize() * SUMMARY_BYTES_PER_PARTITION)
         .handle(
             (summary, failure) ->
                 failure != null ? reportFailure(range, failure) : continueAfter(summary, range))
@@ -126,7 +144,18 @@ final class SilentPass {
             runs.size() <= MAX_LISTINGS_PER_LANE
                 ? runs
                 : PartitionRuns.joinRuns(runs, summary::estimateKeyCount, MAX_JOINED_KEYS));
-    return runLanes(listedRanges, MAX_LISTINGS_PER_LANE, this::listRange)
+    Map<PartitionRange, Integer> pageKeyCounts = new HashMap<>();
+    for (PartitionRange listed : listedRanges) {
+      long keyCount =
+          IntStream.rangeClosed(listed.first(), listed.last())
+              .mapToLong(summary::estimateKeyCount)
+              .sum();
+      pageKeyCounts.put(listed, (int) Math.min(keyCount + keyCount / 4 + MIN_PAGE_KEYS, PAGE_KEYS));
+    }
+    return runLanes(
+            listedRanges,
+            MAX_LISTINGS_PER_LANE,
+            listed -> listRange(listed, pageKeyCounts.getOrDefault(listed, PAGE_KEYS)))
         .thenCompose(
             unused ->
                 covered.last() == range.last()
@@ -134,21 +163,24 @@ final class SilentPass {
                     : summarizeRange(new PartitionRange(covered.last() + 1, range.last())));
   }
 
-  private CompletableFuture<Void> listRange(PartitionRange range) {
-    return listPages(range, range.getStartPosition(), visitor.startListing(range))
+  private CompletableFuture<Void> listRange(PartitionRange range, int pageKeyCount) {
+    return listPages(range, range.getStartPosition(), pageKeyCount, visitor.startListing(range))
         .exceptionallyCompose(failure -> reportFailure(range, failure));
   }
 
-  private CompletableFuture<Void> listPages(PartitionRange range, long cursor, PageVisitor pages) {
+  private CompletableFuture<Void> listPages(
+      PartitionRange range, long cursor, int keyCount, PageVisitor pages) {
     return router
-        .getLifeCycle()
-        .scanSilent(cursor, range, PAGE_KEYS, query.filter())
+        .getListingSemaphore()
+        .runTask(
+            () -> router.getLifeCycle().scanSilent(cursor, range, keyCount, query.filter()),
+            () -> (long) keyCount * LISTING_BYTES_PER_KEY)
         .thenCompose(
             page -> {
               pages.visitPage(page.records(), page.cursor() == 0);
               return page.cursor() == 0 || result.isDone()
                   ? CompletableFuture.allOf()
-                  : listPages(range, page.cursor(), pages);
+                  : listPages(range, page.cursor(), PAGE_KEYS, pages);
             });
   }
 

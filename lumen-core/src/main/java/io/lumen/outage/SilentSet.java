@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 
 /**
  * The silent keys of the whole cluster, as of the last refresh. A refresh lists only the partitions
@@ -22,6 +23,8 @@ import java.util.function.IntPredicate;
 public final class SilentSet {
   /** How often a watch refreshes its set. */
   public static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+
+  static final int ARRAY_BYTES = Partitions.COUNT * (Integer.BYTES + Long.BYTES);
 
   /**
    * The silent keys of one partition. They are in the order of {@link KeySort}. It is immutable,
@@ -48,10 +51,18 @@ public final class SilentSet {
   private final Snapshot[] snapshots = new Snapshot[Partitions.COUNT];
   private final long[] cutoffs = new long[Partitions.COUNT];
   private final BitSet knownPartitions = new BitSet();
+  private final LongConsumer growthListener;
   private long byteCount;
+  private int snapshotCount;
 
   /** A refresh fails with {@link IllegalArgumentException} if the keys exceed {@code maxBytes}. */
   public SilentSet(SilenceFilter filter, long maxBytes) {
+    this(filter, maxBytes, unused -> {});
+  }
+
+  /** {@code growthListener} receives the heap of new snapshots, and may fail the refresh. */
+  SilentSet(SilenceFilter filter, long maxBytes, LongConsumer growthListener) {
+    this.growthListener = growthListener;
     query = new SilentQuery(filter, 0);
     this.maxBytes = maxBytes;
     clear();
@@ -62,6 +73,12 @@ public final class SilentSet {
     Arrays.fill(snapshots, Snapshot.EMPTY);
     knownPartitions.clear();
     byteCount = 0;
+    snapshotCount = 0;
+  }
+
+  /** Returns the heap of the current snapshots, and of the arrays. */
+  long getRetainedBytes() {
+    return ARRAY_BYTES + byteCount + (long) snapshotCount * SilenceEvents.SNAPSHOT_OVERHEAD_BYTES;
   }
 
   /** One refresh runs at a time. A range without a quorum becomes unknown, and does not fail it. */
@@ -132,10 +149,13 @@ public final class SilentSet {
           isLast
               ? range.last() + 1
               : versionsByPartition.isEmpty() ? nextPartition : versionsByPartition.lastKey();
+      long addedBytes = 0;
       for (; nextPartition < endPartition; nextPartition++) {
         RecordList versions = versionsByPartition.remove(nextPartition);
         replaceSnapshot(
             nextPartition, versions == null ? Snapshot.EMPTY : Snapshot.create(versions));
+        addedBytes +=
+            versions == null ? 0 : versions.getByteCount() + SilenceEvents.SNAPSHOT_OVERHEAD_BYTES;
       }
       if (byteCount
               + versionsByPartition.values().stream().mapToLong(RecordList::getByteCount).sum()
@@ -144,11 +164,15 @@ public final class SilentSet {
             "the silent keys exceed the %d bytes of a watch; use a pattern, or a longer duration"
                 .formatted(maxBytes));
       }
+      growthListener.accept(addedBytes);
     }
 
     private void replaceSnapshot(int partition, Snapshot snapshot) {
       byteCount +=
           snapshot.versions().getByteCount() - snapshots[partition].versions().getByteCount();
+      snapshotCount +=
+          Integer.signum(snapshot.versions().size())
+              - Integer.signum(snapshots[partition].versions().size());
       snapshots[partition] = snapshot;
       knownPartitions.set(partition);
     }

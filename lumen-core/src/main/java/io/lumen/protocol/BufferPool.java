@@ -1,5 +1,6 @@
 package io.lumen.protocol;
 
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
@@ -32,12 +33,17 @@ public final class BufferPool {
    */
   static final ReentrantLock LOCK = new ReentrantLock();
 
-  /** Indexed by the binary logarithm of the capacity. */
-  private static final List<ArrayDeque<ByteBuffer>> SPARES =
-      Stream.generate(ArrayDeque<ByteBuffer>::new).limit(Integer.SIZE).toList();
+  private static final class Spares {
+    /** Indexed by the binary logarithm of the capacity. */
+    final List<ArrayDeque<ByteBuffer>> queues =
+        Stream.generate(ArrayDeque<ByteBuffer>::new).limit(Integer.SIZE).toList();
 
-  private static int spareByteCount;
-  private static int evictionClass;
+    int byteCount;
+    int evictionClass;
+  }
+
+  /** The collector frees them before the heap is exhausted, so they need no share of it. */
+  private static SoftReference<Spares> sparesReference = new SoftReference<>(new Spares());
 
   private BufferPool() {}
 
@@ -49,9 +55,10 @@ public final class BufferPool {
     int sizeClass = getSizeClass(minCapacity);
     if (LOCK.tryLock()) {
       try {
-        ByteBuffer spare = SPARES.get(sizeClass).pollLast();
+        Spares spares = getSpares();
+        ByteBuffer spare = spares.queues.get(sizeClass).pollLast();
         if (spare != null) {
-          spareByteCount -= spare.capacity();
+          spares.byteCount -= spare.capacity();
           return spare.clear();
         }
       } finally {
@@ -68,17 +75,27 @@ public final class BufferPool {
       return;
     }
     try {
-      SPARES.get(getSizeClass(capacity)).addLast(buffer);
-      spareByteCount += capacity;
+      Spares spares = getSpares();
+      spares.queues.get(getSizeClass(capacity)).addLast(buffer);
+      spares.byteCount += capacity;
       // The size classes are evicted in turn, so that an earlier workload's do not keep the space.
-      while (spareByteCount > MAX_SPARE_BYTES) {
-        evictionClass = (evictionClass + 1) % SPARES.size();
-        ByteBuffer evicted = SPARES.get(evictionClass).pollFirst();
-        spareByteCount -= evicted == null ? 0 : evicted.capacity();
+      while (spares.byteCount > MAX_SPARE_BYTES) {
+        spares.evictionClass = (spares.evictionClass + 1) % spares.queues.size();
+        ByteBuffer evicted = spares.queues.get(spares.evictionClass).pollFirst();
+        spares.byteCount -= evicted == null ? 0 : evicted.capacity();
       }
     } finally {
       LOCK.unlock();
     }
+  }
+
+  private static Spares getSpares() {
+    Spares spares = sparesReference.get();
+    if (spares == null) {
+      spares = new Spares();
+      sparesReference = new SoftReference<>(spares);
+    }
+    return spares;
   }
 
   private static int getSizeClass(int capacity) {

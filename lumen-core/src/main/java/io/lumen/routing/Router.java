@@ -56,6 +56,7 @@ public final class Router {
   private final RecordLifeCycle lifeCycle;
   private final WriteSequencer sequencer;
   private final ResultQuota relayedResultQuota;
+  private final ByteSemaphore listingSemaphore;
   private int pendingCount;
 
   /** The requests since the last flush, and those of that flush. */
@@ -68,6 +69,7 @@ public final class Router {
     this.config = config;
     scheduler = environment.scheduler();
     relayedResultQuota = new ResultQuota(2L * config.maxResultBytes());
+    listingSemaphore = new ByteSemaphore(scheduler, config.maxResultBytes());
     dispatcher = new Dispatcher(environment, config);
     shrinker = new RequestShrinker(scheduler, dispatcher.getBacklog(true));
     lifeCycle = new RecordLifeCycle(environment, config.timeoutNanos(), plainOperations);
@@ -88,6 +90,11 @@ public final class Router {
 
   public RouterEnvironment getEnvironment() {
     return environment;
+  }
+
+  /** Returns the limit on the replies to all passes over silent keys, which no gateway charges. */
+  public ByteSemaphore getListingSemaphore() {
+    return listingSemaphore;
   }
 
   public long getTimeoutNanos() {

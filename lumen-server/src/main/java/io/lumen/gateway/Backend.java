@@ -167,17 +167,12 @@ public interface Backend {
       BatchedCounts counts,
       SharedWatches watches)
       implements Backend {
-    /** The watches take at most this part of the heap. */
-    private static final int WATCH_HEAP_DIVISOR = 4;
-
     public Routed(
-        Router router, Directory directory, Supplier<CompletableFuture<Long>> keyCounter) {
-      this(
-          router,
-          directory,
-          keyCounter,
-          new BatchedCounts(router),
-          new SharedWatches(router, Runtime.getRuntime().maxMemory() / WATCH_HEAP_DIVISOR));
+        Router router,
+        Directory directory,
+        Supplier<CompletableFuture<Long>> keyCounter,
+        SharedWatches watches) {
+      this(router, directory, keyCounter, new BatchedCounts(router), watches);
     }
 
     @Override

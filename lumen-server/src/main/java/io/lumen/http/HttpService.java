@@ -12,35 +12,39 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's HTTP port; docs/clients/http.md describes it. It runs on the node's event loop, apart
- * from one worker thread that exists only while there are metrics to format or large JSON bodies to
- * convert.
+ * from one worker thread, which formats metrics and converts large JSON bodies.
  */
 public final class HttpService {
   private final RecordGateway gateway;
   private final StatusSource node;
   private final Scheduler scheduler;
+  private final Executor worker;
   private final AccessControl access;
   private final StatusHistory history;
   private final ConnectionRegistry connections = new ConnectionRegistry();
   private @Nullable List<Route> routes;
 
-  /** Call it on the node's event loop. */
+  /**
+   * Call it on the node's event loop. The request of each task of {@code worker} is charged to a
+   * quota until it has ended, which bounds the queue.
+   */
   public HttpService(
-      RecordGateway gateway, StatusSource node, Scheduler scheduler, AccessControl access) {
+      RecordGateway gateway,
+      StatusSource node,
+      Scheduler scheduler,
+      Executor worker,
+      AccessControl access) {
+    this.worker = worker;
     this.access = access;
     history = new StatusHistory(node, scheduler);
     this.gateway = gateway;
@@ -67,11 +71,6 @@ public final class HttpService {
   /** Creates the routes at the first request, so that an unused port loads no HTTP classes. */
   private List<Route> getRoutes() {
     if (routes == null) {
-      // Each task's request is charged to a quota until it has ended, which bounds the queue.
-      var threadFactory = new DefaultThreadFactory("lumen-http-worker", true);
-      Executor worker =
-          new ThreadPoolExecutor(
-              0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), threadFactory);
       routes =
           Stream.of(
                   new RecordApi(gateway, scheduler::execute, worker).createRoutes(),

@@ -8,7 +8,8 @@ import io.lumen.outage.SharedWatches;
 import io.lumen.outage.SilenceEvents;
 import io.lumen.ring.PartitionRange;
 import io.lumen.status.JsonWriter;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.ByteArrayOutputStream;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,9 @@ final class SilenceEventStream implements StreamedBody, SilenceEvents.Listener {
               } else if (isRoundEnded || output.size() == 0) {
                 output.writeBytes(":\n\n".getBytes(UTF_8));
               }
-              var chunk = new Chunk(Unpooled.wrappedBuffer(output.toByteArray()), failure != null);
+              // The plan counts unsent replies outside the heap.
+              ByteBuf content = ByteBufAllocator.DEFAULT.ioBuffer(output.size());
+              var chunk = new Chunk(content.writeBytes(output.toByteArray()), failure != null);
               output = new ByteArrayOutputStream();
               return chunk;
             });

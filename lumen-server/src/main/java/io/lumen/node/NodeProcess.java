@@ -16,11 +16,13 @@ import io.lumen.network.ReaderPool;
 import io.lumen.network.SaturationDetector;
 import io.lumen.network.Scheduler;
 import io.lumen.network.WorkerThreads;
+import io.lumen.outage.SharedWatches;
 import io.lumen.protocol.Versions;
 import io.lumen.repair.CatchUp;
 import io.lumen.resp.RespService;
 import io.lumen.routing.RouterConfig;
 import io.lumen.storage.FileDisk;
+import io.lumen.storage.KeySpaces;
 import io.lumen.storage.RecordStore;
 import io.lumen.storage.StorageConfig;
 import io.lumen.transport.ConnectionAdmission;
@@ -41,6 +43,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -65,6 +68,7 @@ public final class NodeProcess implements AutoCloseable {
       new StorageConfig(48 << 20, 2 << 20, true, 4 << 20, 2 << 20, 4 << 20, false);
 
   private final WorkerThreads workers;
+  private final ExecutorService httpWorker = WorkerThreads.startFixedPool("lumen-http-worker", 1);
   private final SaturationDetector detector;
   private final EventLoop eventLoop;
   private final Scheduler scheduler;
@@ -78,13 +82,19 @@ public final class NodeProcess implements AutoCloseable {
   private BooleanSupplier votingState = () -> false;
 
   private NodeProcess(
-      EventLoop eventLoop, WorkerThreads workers, SaturationDetector detector, boolean isScratch) {
+      EventLoop eventLoop, int workerCount, SaturationDetector detector, boolean isScratch) {
     this.detector = detector;
     this.eventLoop = eventLoop;
-    this.workers = workers;
+    ExecutorService workerPool = WorkerThreads.startWorkerPool(workerCount);
+    workers = new WorkerThreads(workerCount, workerPool);
     this.isScratch = isScratch;
     scheduler = new NettyScheduler(eventLoop);
-    closeActions.push(() -> NettyNetwork.stopEventLoop(eventLoop));
+    closeActions.push(
+        () -> {
+          NettyNetwork.stopEventLoop(eventLoop);
+          workerPool.shutdown();
+          httpWorker.shutdown();
+        });
   }
 
   /** Recovers the data directory, opens the ports, and returns while the node finds its cluster. */
@@ -127,10 +137,10 @@ public final class NodeProcess implements AutoCloseable {
       SaturationDetector detector,
       boolean isScratch)
       throws IOException {
-    ResourcePlan plan = planResources(config);
-    var readers = new ReaderPool(workerCount, plan.getPhaseBytes());
+    ResourcePlan plan = planResources(config, workerCount);
+    var readers = new ReaderPool(plan.workerCount, plan.getPhaseBytes());
     EventLoop eventLoop = NettyNetwork.startNodeEventLoop("lumen-event-loop", readers, detector);
-    var process = new NodeProcess(eventLoop, new WorkerThreads(workerCount), detector, isScratch);
+    var process = new NodeProcess(eventLoop, plan.workerCount, detector, isScratch);
     try {
       process.open(config, plan, listener, dataDirectory);
     } catch (IOException | RuntimeException e) {
@@ -216,8 +226,8 @@ public final class NodeProcess implements AutoCloseable {
         callOnEventLoop(store::getRecordCount));
   }
 
-  private static ResourcePlan planResources(NodeConfig config) {
-    ResourcePlan plan = ResourcePlan.forProcess(config);
+  private static ResourcePlan planResources(NodeConfig config, int maxWorkerCount) {
+    ResourcePlan plan = ResourcePlan.forProcess(config, maxWorkerCount);
     LOG.info("Resource plan: {}", plan);
     if (plan.getExcessBytes() > 0) {
       LOG.warn(
@@ -230,10 +240,16 @@ public final class NodeProcess implements AutoCloseable {
   private ClientPorts openPorts(
       Node node, ResourcePlan plan, TcpListeners listeners, Address address, AccessControl access)
       throws IOException {
+    KeySpaces spaces = node.getStore().getSpaces();
+    var watches =
+        new SharedWatches(
+            node.getRouter(),
+            plan.getSilentKeyBytes(),
+            () -> plan.computeWatchQuotaBytes(spaces.estimateHeapBytes()));
     var gateway =
         new RecordGateway(
             new Backend.Routed(
-                node.getRouter(), node.getDirectory(), node.getKeyCounter()::countKeys),
+                node.getRouter(), node.getDirectory(), node.getKeyCounter()::countKeys, watches),
             scheduler,
             plan.gateway);
     var resp =
@@ -245,7 +261,7 @@ public final class NodeProcess implements AutoCloseable {
                     node.getDirectory(),
                     node.getClusterMonitor()::getSummary,
                     access::authenticateToken));
-    var http = callOnEventLoop(() -> new HttpService(gateway, node, scheduler, access));
+    var http = callOnEventLoop(() -> new HttpService(gateway, node, scheduler, httpWorker, access));
     listeners.listen(Port.RESP, address.getRespPort(), resp::initializeChannel);
     Channel httpListener =
         listeners.listen(

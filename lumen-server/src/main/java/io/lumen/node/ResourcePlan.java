@@ -2,9 +2,11 @@ package io.lumen.node;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.lumen.gateway.GatewayLimits;
+import io.lumen.network.ReaderPool;
 import io.lumen.routing.ReadResult;
 import io.lumen.routing.RouterConfig;
 import io.lumen.storage.MemoryQuotas;
+import io.lumen.storage.StorageBuffers;
 import io.lumen.storage.StorageConfig;
 import io.lumen.transport.DescriptorBudget;
 import java.lang.management.ManagementFactory;
@@ -21,17 +23,25 @@ public final class ResourcePlan {
   private static final int KIB = 1 << 10;
   private static final int MIB = 1 << 20;
 
-  /** Classes, compiled code, the compiler's arenas, thread stacks and the table's spare pages. */
+  /**
+   * Classes, compiled code, the compiler's arenas, thread stacks, the table's spare pages, and the
+   * event loop's own direct buffers.
+   */
   private static final long RUNTIME_BYTES = 128 * MIB;
 
   /** A TLS session with one record each of buffered ciphertext and plaintext. */
   private static final int CONNECTION_BYTES = 40 * KIB;
 
-  /** Connections get a part of the memory above this size only; the fixed parts need the rest. */
+  /**
+   * Connections and workers get parts of the memory above this size; the fixed parts need the rest.
+   */
   private static final long CONNECTION_FLOOR_BYTES = 416 * MIB;
 
   /** About half of this is a connection's state outside the quotas, which need the other half. */
   private static final int HEAP_BYTES_PER_CONNECTION = 26 * KIB;
+
+  /** An idle node's objects, and the largest upload, write and read, which no quota refuses. */
+  private static final long FIXED_HEAP_BYTES = 96 * MIB;
 
   private static final int MIN_CONNECTION_COUNT = 256;
 
@@ -47,6 +57,12 @@ public final class ResourcePlan {
 
   /** With this many, the event loop's own steps take most of a turn. */
   private static final int MAX_WORKER_COUNT = 7;
+
+  private static final int WORKER_BYTES =
+      ReaderPool.THREAD_BUFFER_BYTES + StorageBuffers.THREAD_BYTES;
+
+  /** The threads that help a saturated event loop. The smallest machine has no memory for one. */
+  final int workerCount;
 
   final StorageConfig storage;
   final GatewayLimits gateway;
@@ -68,9 +84,12 @@ public final class ResourcePlan {
       long requestedTableBytes,
       long memoryBytes,
       long heapBytes,
-      int descriptorLimit) {
+      int descriptorLimit,
+      int maxWorkerCount) {
     this.memoryBytes = memoryBytes;
     this.heapBytes = heapBytes;
+    workerCount =
+        Math.clamp((memoryBytes - CONNECTION_FLOOR_BYTES) / 64 / WORKER_BYTES, 0, maxWorkerCount);
 
     // These shares are small, because a request is on the heap up to four times: as input, as
     // records, in a batch or the votes on it, and in a buffer that is being doubled.
@@ -118,8 +137,9 @@ public final class ResourcePlan {
     var quotas =
         new MemoryQuotas(
             Math.max(0, Math.min(remainingBytes, memoryBytes / 4 * 3) - tableBytes),
-            heapBytes / 2,
-            computeShare(heapBytes, 8, MemoryQuotas.MAX.waitingHeapBytes()));
+            // The store admits cut-offs up to three quarters of this.
+            getRetainedHeapBytes() * 4 / 3,
+            computeShare(getRetainedHeapBytes(), 6, MemoryQuotas.MAX.waitingHeapBytes()));
     storage =
         profile
             .storage
@@ -130,15 +150,17 @@ public final class ResourcePlan {
 
   /**
    * Plans for this process. The JDK reports the cgroup's limit as the memory size if it is lower.
+   * It ignores {@code memory.high}, which the launcher passes.
    */
-  static ResourcePlan forProcess(NodeConfig config) {
+  static ResourcePlan forProcess(NodeConfig config, int maxWorkerCount) {
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     return new ResourcePlan(
         config.profile(),
         config.memoryLimitBytes(),
-        system.getTotalMemorySize(),
+        Math.min(system.getTotalMemorySize(), Long.getLong("lumen.memory.high", Long.MAX_VALUE)),
         Runtime.getRuntime().maxMemory(),
-        Math.clamp(system.getMaxFileDescriptorCount(), 0, Integer.MAX_VALUE));
+        Math.clamp(system.getMaxFileDescriptorCount(), 0, Integer.MAX_VALUE),
+        maxWorkerCount);
   }
 
   private static int computeShare(long totalBytes, int divisor, int maxBytes) {
@@ -160,12 +182,27 @@ public final class ResourcePlan {
     return memoryBytes / 64;
   }
 
+  /** Returns the heap for cut-offs and watches, which keep it while requests need the rest. */
+  private long getRetainedHeapBytes() {
+    return Math.clamp((heapBytes - FIXED_HEAP_BYTES) / 2, heapBytes / 8, heapBytes * 3 / 8);
+  }
+
+  /** Returns the limit on the silent keys of all watches. */
+  long getSilentKeyBytes() {
+    return heapBytes / 4;
+  }
+
+  /** Returns the heap that the cut-offs leave for all that the watches retain. */
+  long computeWatchQuotaBytes(long cutoffHeapBytes) {
+    return Math.max(heapBytes / 32, getRetainedHeapBytes() - cutoffHeapBytes);
+  }
+
   /** Returns the input of one parallel phase, which takes the place of those socket buffers. */
   int getPhaseBytes() {
     return computeShare(getReserveBytes(), 8, MAX_PHASE_BYTES);
   }
 
-  /** Returns the threads that help a saturated event loop. The small profile's JVM has one CPU. */
+  /** Returns the most workers that these CPUs can use. The small profile's JVM has one CPU. */
   static int countWorkers(int cpuCount) {
     return Math.min(cpuCount - 1, MAX_WORKER_COUNT);
   }
@@ -173,9 +210,11 @@ public final class ResourcePlan {
   private long sumBytesBesidesStorage() {
     return heapBytes
         + RUNTIME_BYTES
-        + sumNetworkBufferBytes()
-        + connectionBytes
-        + gateway.socketBytes()
+        + (long) workerCount * WORKER_BYTES
+        // A replay ends before the ports open. The commit buffers do not exist during it either.
+        + Math.max(
+            StorageBuffers.REPLAY_BYTES,
+            sumNetworkBufferBytes() + connectionBytes + gateway.socketBytes())
         + getReserveBytes();
   }
 
@@ -187,7 +226,7 @@ public final class ResourcePlan {
 
   @Override
   public String toString() {
-    return "memoryMiB=%d, tableMiB=%d, heapMiB=%d, commitBuffersMiB=%d, networkBuffersMiB=%d, connectionsMiB=%d, socketBuffersMiB=%d, runtimeMiB=%d, reserveMiB=%d, %s"
+    return "memoryMiB=%d, tableMiB=%d, heapMiB=%d, commitBuffersMiB=%d, networkBuffersMiB=%d, connectionsMiB=%d, socketBuffersMiB=%d, workerCount=%d, workerBuffersMiB=%d, runtimeMiB=%d, reserveMiB=%d, %s"
         .formatted(
             memoryBytes / MIB,
             storage.memoryLimitBytes() / MIB,
@@ -196,6 +235,8 @@ public final class ResourcePlan {
             sumNetworkBufferBytes() / MIB,
             connectionBytes / MIB,
             gateway.socketBytes() / MIB,
+            workerCount,
+            workerCount * WORKER_BYTES / MIB,
             RUNTIME_BYTES / MIB,
             getReserveBytes() / MIB,
             descriptors);

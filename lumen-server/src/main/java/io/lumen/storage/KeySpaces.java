@@ -93,6 +93,11 @@ public final class KeySpaces {
     return getHeapQuotaBytes() / 4 * 3 / tables.getLiveTable().estimateHeapBytes();
   }
 
+  /** Returns the heap of all spaces' indexes. */
+  public long estimateHeapBytes() {
+    return tables.estimateSpaceHeapBytes();
+  }
+
   private long getHeapQuotaBytes() {
     return log.getEffectiveConfig().quotas().spaceHeapBytes();
   }

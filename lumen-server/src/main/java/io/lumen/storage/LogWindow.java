@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * move. Missing segments read as zeros. A read that fails throws only if its extent is needed.
  */
 final class LogWindow implements AutoCloseable {
-  private static final int MAX_EXTENT_BYTES = 4 << 20;
-  private static final int MAX_EXTENTS_AHEAD = 8;
+  static final int MAX_EXTENT_BYTES = 4 << 20;
+  static final int MAX_EXTENTS_AHEAD = 8;
 
   /** Each extent ahead takes this much log, so that a small node starts no thread. */
   private static final int LOG_BYTES_PER_EXTENT_AHEAD = 64 << 20;

@@ -33,7 +33,7 @@ public final class ParallelCopier {
   }
 
   /** The size of each thread's native buffer. Larger replies do not overlap. */
-  private static final int MAX_INPUT_BYTES = 2 * BackgroundBudget.MAX_OVERLAPPING_STEP_BYTES;
+  static final int MAX_INPUT_BYTES = 2 * BackgroundBudget.MAX_OVERLAPPING_STEP_BYTES;
 
   private static final int LOCK_COUNT = 1024;
 

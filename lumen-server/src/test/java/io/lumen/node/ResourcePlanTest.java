@@ -14,7 +14,7 @@ class ResourcePlanTest {
   private static ResourcePlan createPlan(int memoryMib, long tableBytes, int descriptorLimit) {
     long heapBytes = Math.min(memoryMib * MIB * 3 / 10, 1024 * MIB);
     return new ResourcePlan(
-        Profile.DEFAULT, tableBytes, memoryMib * MIB, heapBytes, descriptorLimit);
+        Profile.DEFAULT, tableBytes, memoryMib * MIB, heapBytes, descriptorLimit, 7);
   }
 
   @Property(seed = "1")
@@ -33,6 +33,19 @@ class ResourcePlanTest {
     assertThat(plan.router.maxPendingBytes()).isGreaterThan(plan.gateway.getMaxPendingBytes());
   }
 
+  /** A worker's direct buffers take 2.3 MiB. */
+  @Example
+  void workersTakeTheirBuffersFromTheTable() {
+    var withoutWorkers = new ResourcePlan(Profile.DEFAULT, 0, 1024 * MIB, 307 * MIB, 65_536, 0);
+    var withWorkers = new ResourcePlan(Profile.DEFAULT, 0, 1024 * MIB, 307 * MIB, 65_536, 7);
+
+    assertThat(withWorkers.workerCount).isEqualTo(4);
+    assertThat(withoutWorkers.storage.memoryLimitBytes() - withWorkers.storage.memoryLimitBytes())
+        .isBetween(9 * MIB, 10 * MIB);
+    assertThat(createPlan(512, 0, 65_536).workerCount).isZero();
+    assertThat(createPlan(2048, 0, 65_536).workerCount).isEqualTo(7);
+  }
+
   @Example
   void machineOfFourGibibytesTakesTenThousandConnectionsOnOnePort() {
     assertThat(createPlan(3_700, 0, 65_536).descriptors.maxClientCount() * 7 / 8)
@@ -41,7 +54,7 @@ class ResourcePlanTest {
 
   @Example
   void smallHeapLimitsTheConnectionsOfALargeMachine() {
-    var plan = new ResourcePlan(Profile.SMALL, 0, 65_536 * MIB, 192 * MIB, 65_536);
+    var plan = new ResourcePlan(Profile.SMALL, 0, 65_536 * MIB, 192 * MIB, 65_536, 0);
 
     assertThat(plan.descriptors.maxClientCount()).isBetween(7_000, 8_000);
   }

@@ -60,6 +60,28 @@ class PackagingIT {
     return builder;
   }
 
+  /** In a private mount namespace, a tmpfs stands for the hierarchy of cgroup version 2. */
+  @Test
+  void nodePlansForMemoryHigh() throws Exception {
+    String setup =
+        "mount -t tmpfs none /sys/fs/cgroup && echo max >/sys/fs/cgroup/memory.max"
+            + " && touch /sys/fs/cgroup/cgroup.controllers"
+            + " && echo 536870912 >/sys/fs/cgroup/memory.high && exec \"$@\"";
+    List<String> prefix = List.of("unshare", "--mount", "sh", "-c", setup, "sh");
+    Facility.MOUNTS.assumeSuccess(runProcess(new ProcessBuilder(prefix)));
+    // The node logs its plan, and then cannot create its directory.
+    ProcessBuilder node =
+        createLauncher(
+            "node",
+            "--name=a",
+            "--rack=a",
+            "--data-directory=/proc/lumen",
+            "--port=" + FreePorts.reserve(3));
+    node.command().addAll(0, prefix);
+
+    assertThat(runProcess(node).errors()).containsPattern("memoryMiB=512, .*heapMiB=15\\d,");
+  }
+
   @Test
   void servesWithNothingOnStandardError() throws Exception {
     runProcess(createLauncher("put", "meter-1", 1, "a b")).assertSuccess();

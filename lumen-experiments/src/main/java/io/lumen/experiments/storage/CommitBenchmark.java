@@ -69,7 +69,7 @@ public final class CommitBenchmark {
 
   private static long getWriterCpuNanos() {
     return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().equals("lumen-log-writer"))
+        .filter(thread -> thread.getName().startsWith("lumen-log-writer"))
         .mapToLong(thread -> THREADS.getThreadCpuTime(thread.threadId()))
         .sum();
   }

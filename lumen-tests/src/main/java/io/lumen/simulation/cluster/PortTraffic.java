@@ -8,6 +8,7 @@ import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.http.HttpService;
 import io.lumen.node.Node;
+import io.lumen.outage.SharedWatches;
 import io.lumen.resp.Authenticator;
 import io.lumen.resp.RespService;
 import java.util.ArrayList;
@@ -119,7 +120,11 @@ final class PortTraffic implements NodeListener {
   private Ports openPorts(SimulatedNode.Run run) {
     Node node = run.node;
     var backend =
-        new Backend.Routed(node.getRouter(), node.getDirectory(), node.getKeyCounter()::countKeys);
+        new Backend.Routed(
+            node.getRouter(),
+            node.getDirectory(),
+            node.getKeyCounter()::countKeys,
+            new SharedWatches(node.getRouter(), Long.MAX_VALUE, () -> Long.MAX_VALUE));
     var gateway = new RecordGateway(backend, run.eventLoop, LIMITS);
     return new Ports(
         new RespService(
@@ -128,7 +133,7 @@ final class PortTraffic implements NodeListener {
             node.getDirectory(),
             node.getClusterMonitor()::getSummary,
             Authenticator.OPEN),
-        new HttpService(gateway, node, run.eventLoop, AccessControl.OPEN),
+        new HttpService(gateway, node, run.eventLoop, Runnable::run, AccessControl.OPEN),
         new ArrayList<>());
   }
 

@@ -146,7 +146,7 @@ public final class SimulatedNode {
             discardsSuspectRecords,
             settings.evictionDelay(),
             0);
-    var plan = new ResourcePlan(config.profile(), 0, MEMORY_BYTES, HEAP_BYTES, DESCRIPTOR_LIMIT);
+    var plan = new ResourcePlan(config.profile(), 0, MEMORY_BYTES, HEAP_BYTES, DESCRIPTOR_LIMIT, 0);
     var environment =
         new NodeEnvironment(
             eventLoop,

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +33,7 @@ class SlowViewerTest extends RawRecordFixture implements SilenceEvents.Listener 
     startCluster(3);
     restartNodesWith(
         new StorageConfig(64 << 20, 256 << 10, false, 4 << 20, 1 << 20, 4 << 20, false));
-    var watches = new SharedWatches(client.router(), MAX_WATCH_BYTES);
+    var watches = new SharedWatches(client.router(), MAX_WATCH_BYTES, () -> Long.MAX_VALUE);
     SharedWatches.Viewer current = openViewer(watches);
     List<SharedWatches.Viewer> stalledViewers = new ArrayList<>();
 
@@ -54,7 +55,7 @@ class SlowViewerTest extends RawRecordFixture implements SilenceEvents.Listener 
     startCluster(3);
     restartNodesWith(
         new StorageConfig(64 << 20, 256 << 10, false, 4 << 20, 1 << 20, 4 << 20, false));
-    var watches = new SharedWatches(client.router(), MAX_WATCH_BYTES);
+    var watches = new SharedWatches(client.router(), MAX_WATCH_BYTES, () -> Long.MAX_VALUE);
     SharedWatches.Viewer current = openViewer(watches);
     List<SharedWatches.Viewer> slowViewers = new ArrayList<>();
     for (int sequence = 1; sequence <= 6; sequence++) {
@@ -80,7 +81,7 @@ class SlowViewerTest extends RawRecordFixture implements SilenceEvents.Listener 
     startCluster(3);
     restartNodesWith(
         new StorageConfig(64 << 20, 256 << 10, false, 4 << 20, 1 << 20, 4 << 20, false));
-    var watches = new SharedWatches(client.router(), MAX_WATCH_BYTES);
+    var watches = new SharedWatches(client.router(), MAX_WATCH_BYTES, () -> Long.MAX_VALUE);
     saveOldReadings(1);
 
     for (int seconds = 1; seconds <= 8; seconds++) {
@@ -90,6 +91,31 @@ class SlowViewerTest extends RawRecordFixture implements SilenceEvents.Listener 
     }
 
     assertThat(silentCount).isEqualTo(8 * KEY_COUNT);
+  }
+
+  /** One set and its viewer take about 1.1 MB. */
+  @Test
+  void watchesEndWhenTheyExceedTheirCommonQuota() {
+    startCluster(3);
+    restartNodesWith(
+        new StorageConfig(64 << 20, 256 << 10, false, 4 << 20, 1 << 20, 4 << 20, false));
+    var quotaBytes = new AtomicLong(2 << 20);
+    var watches = new SharedWatches(client.router(), MAX_WATCH_BYTES, quotaBytes::get);
+    saveOldReadings(1);
+    SharedWatches.Viewer first = openViewer(watches);
+    runRound(first);
+
+    SharedWatches.Viewer second =
+        callRouter(
+            () ->
+                CompletableFuture.completedFuture(watches.openViewer(new SilenceFilter(1, null))));
+
+    assertThatThrownBy(() -> runRound(second)).hasMessageContaining("no heap");
+    runRound(first);
+    quotaBytes.set(1 << 19);
+    assertThatThrownBy(() -> watches.openViewer(FILTER)).hasMessageContaining("no heap");
+    runForSeconds(6);
+    assertThatThrownBy(() -> runRound(first)).hasMessageContaining("no heap");
   }
 
   private SharedWatches.Viewer openViewer(SharedWatches watches) {
