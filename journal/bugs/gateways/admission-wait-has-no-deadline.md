@@ -1,6 +1,6 @@
 # A RESP or HTTP request could wait for admission without limit
 
-Status: fixed, except for input that the node has not read.
+Status: open in part, for input that the node has not read; `AdmissionDeadlineTest.unreadCommandWaitsBeyondItsDeadline` shows that.
 
 **Found by** an independent tester (a model), as part of the collapse of RESP batches: latency rose to 25 s, and the gateway refused nothing.
 

@@ -4,6 +4,7 @@ import io.lumen.client.LumenException;
 import io.lumen.gateway.Backend;
 import io.lumen.gateway.GatewayLimits;
 import io.lumen.gateway.Quota;
+import io.lumen.gateway.ReadLimit;
 import io.lumen.gateway.RecordGateway;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Commands that arrive together form a <em>group</em>. A write waits for the earlier reads of
  * its key, which must not see it, and for nothing else: the router keeps the writes of a key in
- * order. A read does not wait, because {@link OverlappedWrites} adds the earlier writes to its
- * result. So waits form no chain, however hot a key is.
+ * order. A read does not wait, because {@link OverlappedWrites} adds the earlier writes and reads
+ * to its result. So waits form no chain, however hot a key is.
  *
  * <p>Invariant: a run depends only on runs before it in {@link #sealedRuns}.
  */
@@ -353,9 +354,12 @@ final class CommandPipeline {
           arguments.getLength(keyIndex + stride - 1));
       keyOrder.recordWrite(keyHash, run.readGroup);
     } else {
-      if (keyOrder.recordRead(keyHash, group)) {
+      boolean followsAccess = keyOrder.hasAccess(keyHash);
+      boolean followsWrite = keyOrder.recordRead(keyHash, group);
+      run.overlappedWriteCount += followsWrite ? 1 : 0;
+      if (followsAccess) {
         run.overlapIndexes.addInt(run.records.size());
-        overlappedWrites.addRead(keyHash);
+        overlappedWrites.addRead(keyHash, followsWrite ? ReadLimit.NONE : groupValueLimit);
       }
       run.records.addKey(input, arguments.getOffset(recordIndex), arguments.getLength(recordIndex));
     }

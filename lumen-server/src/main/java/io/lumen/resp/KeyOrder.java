@@ -80,6 +80,11 @@ final class KeyOrder {
     return isQueued(findWriteSerial(keyHash));
   }
 
+  /** Returns whether the key has an unanswered read or write. */
+  boolean hasAccess(int keyHash) {
+    return findNewestAccess(keyHash) != NOT_FOUND;
+  }
+
   /** Records a write that waits for the reads up to {@code readGroup}. */
   void recordWrite(int keyHash, long readGroup) {
     recordAccess(keyHash, readGroup, oldestSerial + accessCount);

@@ -19,10 +19,15 @@ import org.jspecify.annotations.Nullable;
  * result covers all that was acknowledged before the read began, and a SAVED write is durable on a
  * quorum, so no later read returns less. See journal/decisions/resp-hot-keys.md.
  *
+ * <p>An earlier read's result counts as a SAVED write, so a connection's reads of a key never fall.
+ * If its value exceeds the later read's value limit, it counts as a rejected one.
+ *
  * <p>A rejected write may never have been stored. It only gives a lower bound on the reply's
  * version, below which the key needs a {@link RepeatedRead}.
  *
- * <p>It holds a value only while its key has a registered read, whose reservation covers that.
+ * <p>It holds a value only while its key has a registered read, whose reservation covers a write.
+ * An earlier result is no longer than that read's own may be, so it at most doubles that
+ * reservation.
  */
 final class OverlappedWrites {
   /** The keys of one hash. */
@@ -33,6 +38,14 @@ final class OverlappedWrites {
     final Map<ByteBuffer, KeyVersion> minVersionsByKey = new HashMap<>();
 
     int readCount;
+
+    /** That of the last registered read. */
+    int valueLimit;
+
+    void raiseMinVersion(byte[] key, KeyVersion version) {
+      minVersionsByKey.merge(
+          ByteBuffer.wrap(key), version, (left, right) -> left.isAbove(right) ? left : right);
+    }
   }
 
   private final Int2ObjectHashMap<Entry> entriesByKeyHash = new Int2ObjectHashMap<>();
@@ -41,9 +54,24 @@ final class OverlappedWrites {
     return entriesByKeyHash.isEmpty();
   }
 
-  /** Registers a read that follows an unanswered write, until {@link #finishRead}. */
-  void addRead(int keyHash) {
-    entriesByKeyHash.computeIfAbsent(keyHash, _ -> new Entry()).readCount++;
+  /** Registers a read that follows an unanswered access, until {@link #finishRead}. */
+  void addRead(int keyHash, int valueLimit) {
+    Entry entry = entriesByKeyHash.computeIfAbsent(keyHash, _ -> new Entry());
+    entry.readCount++;
+    entry.valueLimit = valueLimit;
+  }
+
+  /** Takes account of a read's result if its key is registered. */
+  void recordResult(int keyHash, RecordList result, int index) {
+    Entry entry = entriesByKeyHash.get(keyHash);
+    if (entry == null) {
+      return;
+    } else if (Records.getValueLength(result.getBuffer(), result.getOffset(index))
+        < entry.valueLimit) {
+      recordWrite(keyHash, result, index);
+    } else {
+      entry.raiseMinVersion(result.getKey(index), result.getVersion(index));
+    }
   }
 
   /** Takes account of a write's outcome if its key is registered. */
@@ -54,10 +82,8 @@ final class OverlappedWrites {
     }
     Entry entry = entriesByKeyHash.get(keyHash);
     if (entry != null && outcome != Outcome.TIMEOUT && !outcome.isRefusal()) {
-      entry.minVersionsByKey.merge(
-          ByteBuffer.wrap(records.getKey(index)),
-          outcome.computeMinStoredVersion(records.getVersion(index)),
-          (left, right) -> left.isAbove(right) ? left : right);
+      entry.raiseMinVersion(
+          records.getKey(index), outcome.computeMinStoredVersion(records.getVersion(index)));
     }
   }
 

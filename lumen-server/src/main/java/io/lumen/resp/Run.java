@@ -34,6 +34,9 @@ final class Run {
   /** The indexes of the reads registered in {@link OverlappedWrites}, in ascending order. */
   final IntArrayList overlapIndexes = new IntArrayList();
 
+  /** How many of those follow a write. */
+  int overlappedWriteCount;
+
   /** The indexes of the records of METER.MPUTs, whose replies name no stored version. */
   final BitSet batchedIndexes = new BitSet();
 
@@ -129,7 +132,7 @@ final class Run {
   /** Returns the most memory that the result of this finished read can take. */
   long computeResultBytes() {
     return Objects.requireNonNull(result).records().getBuffer().capacity()
-        + (long) overlapIndexes.size() * Records.MAX_BYTES;
+        + (long) overlappedWriteCount * Records.MAX_BYTES;
   }
 
   /**
@@ -143,6 +146,9 @@ final class Run {
       if (mergedCount < overlapIndexes.size() && overlapIndexes.getInt(mergedCount) == index) {
         mergedCount++;
         mergeRead(keyHash, index, writes);
+      }
+      if (result != null && result.findVersionFailure(index, index + 1) == null) {
+        writes.recordResult(keyHash, result.records(), index);
       } else if (isWrite) {
         // A superseded reset is reported as done, so it may take effect just before that write.
         Outcome outcome =
@@ -305,6 +311,7 @@ final class Run {
     batchedIndexes.clear();
     storedVersionsByIndex = Map.of();
     overlapIndexes.clear();
+    overlappedWriteCount = 0;
     mergedCount = 0;
 
     result = null;

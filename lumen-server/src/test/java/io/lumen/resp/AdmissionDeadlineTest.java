@@ -62,6 +62,24 @@ class AdmissionDeadlineTest {
     assertThat(fixture.backend.lastWaitedNanos).isZero();
   }
 
+  /** Expected to fail once the deadline includes the time in the node's socket buffer. */
+  @Test
+  void unreadCommandWaitsBeyondItsDeadline() {
+    int readCount = 0;
+    for (; client.config().isAutoRead(); readCount++) {
+      client.send(encodePut("read" + readCount));
+    }
+    // The next command has now arrived, but the node reads it only after these are refused.
+    advanceSeconds(4);
+    assertThat(client.receive().split("-OVERLOADED", -1)).hasSize(readCount + 1);
+    assertThat(client.config().isAutoRead()).isTrue();
+    client.send(encodePut("unread"));
+
+    advanceSeconds(3);
+
+    assertThat(client.receive()).as("7 s after its arrival").isEmpty();
+  }
+
   @Test
   void admittedCommandsKeepOnlyTheRestOfTheirTimeout() {
     client.send(encodePut("a") + encodePut("b"));

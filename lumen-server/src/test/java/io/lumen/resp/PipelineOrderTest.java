@@ -12,6 +12,8 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PipelineOrderTest {
   private enum WriteOrder {
@@ -222,6 +224,24 @@ class PipelineOrderTest {
   void aReadAfterAConflictReturnsTheStoredValue() {
     assertThat(runAroundOtherWrite("METER.MPUT a 2 own\r\nGET a\r\n", "METER.PUT a 2 new"))
         .isEqualTo("*1\r\n+CONFLICT\r\n$3\r\nnew\r\n");
+  }
+
+  /** The first read ends last. A value of 2,000 bytes exceeds the reservation of both. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 2000})
+  void aReadReturnsNoLowerVersionThanAnEarlierOne(int valueBytes) {
+    var fixture = new RespFixture();
+    Client client = fixture.connect();
+    client.call("METER.PUT", "a", "1", "old");
+    String value = "n".repeat(valueBytes);
+    client.send("GET a\r\n");
+    client.send("GET a\r\nMGET a a\r\n");
+    fixture.backend.pendingRequests.removeLast().run();
+    fixture.connect().send(encode("METER.PUT", "a", "2", value));
+    fixture.backend.pendingRequests.removeLast().run();
+
+    String bulk = "$%d\r\n%s\r\n".formatted(valueBytes, value);
+    assertThat(client.receiveAll()).isEqualTo(bulk + bulk + "*2\r\n" + bulk + bulk);
   }
 
   @Example

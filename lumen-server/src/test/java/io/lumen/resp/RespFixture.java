@@ -88,6 +88,7 @@ final class RespFixture implements Directory {
   final class Client extends EmbeddedChannel {
     boolean isReadingReplies = true;
     InetAddress address = InetAddress.getLoopbackAddress();
+    private boolean isRunningTasks;
 
     @Override
     protected SocketAddress remoteAddress0() {
@@ -103,6 +104,19 @@ final class RespFixture implements Directory {
     protected void doWrite(ChannelOutboundBuffer replies) throws Exception {
       if (isReadingReplies) {
         super.doWrite(replies);
+      }
+    }
+
+    /** An embedded channel calls this in each write, but no event loop runs a task in another. */
+    @Override
+    public void runPendingTasks() {
+      if (!isRunningTasks) {
+        isRunningTasks = true;
+        try {
+          super.runPendingTasks();
+        } finally {
+          isRunningTasks = false;
+        }
       }
     }
 
