@@ -9,7 +9,7 @@ Status: fixed.
 **Fix.** This was the second fix of that window, so `PageAdmission` replaces it. It counts bytes, by the recent records' size, and the ranges take turns if it has less than one record for each.
 The earlier objection, that an unavailable set's ranges hold the permits, is met by growth: each fast page widens the window while others wait.
 
-**On processes.** The tester's script had 481 of 600 records after 35 s, with 36 MB on the link; it had 202 after 70 s, with 86 MB.
+**On processes.** The tester's script had 481 of 600 records after 35 s, with 36 MB on the link; it had 202 after 70 s, with 86 MB. The round ended after 55 s and 61 MB, and in a second run, on busier CPUs, after 82 s and 85 MB; the link needs 31 s. The excess was not traced.
 
 **Not covered.** A sudden change from small to large values still overshoots once, because a request cannot state a byte limit. The test allows three times the link's time for that.
 

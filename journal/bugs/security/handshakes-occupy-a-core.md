@@ -6,4 +6,6 @@ Status: open.
 
 **Cause, by reading.** Nothing limits their rate by address.
 
-**Test.** None: it needs a measurement of CPU time, and the simulator has no TLS.
+**Why it is not fixed.** No attempt was made. A limit by address would also refuse the clients behind one proxy whose handshakes time out under load, so it needs its own overload tests.
+
+**Test.** `lumen-tests/open-bugs/handshakes-are-not-limited.py`, expected to fail.

@@ -62,7 +62,6 @@ final class ScratchCluster implements AutoCloseable {
 
   /** Starts the nodes, creates their ring, and waits until they vote. */
   void startNodes() throws IOException {
-    LocalCluster.deleteTree(directory);
     if (nodeCredentialsDirectory != null) {
       credentials.directory = directory.resolve("credentials");
       CredentialsWriter.createScratchCluster(nodeCredentialsDirectory, credentials.directory);

@@ -2,6 +2,7 @@ package io.lumen.cli;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lumen.cluster.LocalCluster;
 import io.lumen.node.NodeConfig;
 import io.lumen.node.NodeProcess;
 import io.lumen.routing.Router;
@@ -92,6 +93,7 @@ final class WarmUp {
       CredentialOptions credentials,
       Duration duration)
       throws IOException {
+    LocalCluster.deleteTree(dataDirectory.resolve(DIRECTORY_NAME)); // A stop may have left it.
     if (duration.isZero() || hasFiles(dataDirectory)) {
       return;
     } else if (ReplacementProbe.isReplacement(config, credentials)) {

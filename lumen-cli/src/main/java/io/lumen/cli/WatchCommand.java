@@ -98,9 +98,19 @@ final class WatchCommand implements Callable<Integer> {
   }
 
   private record ChangePrinter(StandardOutput output) implements FeedFollower.PageConsumer {
+    /** Every range may wait for the output with this much, and JSON can be six times a value. */
+    private static final int MAX_BUFFERED_CHARS = 32 << 10;
+
     @Override
     public boolean processRecords(RecordList records) {
-      output.printLines(encodeChanges(records));
+      var lines = new StringBuilder();
+      for (int index = 0; index < records.size(); index++) {
+        lines.append(encodeChange(records, index)).append('\n');
+        if (lines.length() >= MAX_BUFFERED_CHARS || index == records.size() - 1) {
+          output.printLines(lines.toString());
+          lines.setLength(0);
+        }
+      }
       return true;
     }
 
@@ -116,25 +126,21 @@ final class WatchCommand implements Callable<Integer> {
     }
   }
 
-  private static String encodeChanges(RecordList records) {
-    var lines = new StringBuilder();
-    for (int index = 0; index < records.size(); index++) {
-      ObjectNode line =
-          putVersion(
-              Output.createObject(),
-              records.getKey(index),
-              records.getVersion(index),
-              Instant.ofEpochSecond(records.getReceiveTime(index)));
-      if (records.getSequence(index) == Records.ABSENT) {
-        line.putNull("value");
-      } else if (records.isConflict(index)) {
-        line.put("outcome", Outcome.CONFLICT.name());
-      } else {
-        Output.putBytes(line, "value", records.getValue(index));
-      }
-      lines.append(line).append('\n');
+  private static ObjectNode encodeChange(RecordList records, int index) {
+    ObjectNode line =
+        putVersion(
+            Output.createObject(),
+            records.getKey(index),
+            records.getVersion(index),
+            Instant.ofEpochSecond(records.getReceiveTime(index)));
+    if (records.getSequence(index) == Records.ABSENT) {
+      line.putNull("value");
+    } else if (records.isConflict(index)) {
+      line.put("outcome", Outcome.CONFLICT.name());
+    } else {
+      Output.putBytes(line, "value", records.getValue(index));
     }
-    return lines.toString();
+    return line;
   }
 
   private static ObjectNode encodeRangeEvent(String name, PartitionRange partitions) {

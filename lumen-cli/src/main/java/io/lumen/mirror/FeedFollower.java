@@ -8,6 +8,7 @@ import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
 import io.lumen.client.RecoveredException;
 import io.lumen.ring.PartitionRange;
+import io.lumen.ring.Ring;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -33,6 +35,12 @@ import org.jspecify.annotations.Nullable;
  * only in part delays no other key: its range is read on, and then again from the stored cursor.
  */
 public final class FeedFollower {
+  /** A page can have the keys of each home's list. */
+  private static final int MAX_RESULT_BYTES = Ring.RACK_COUNT * PageAdmission.MAX_PAGE_BYTES;
+
+  /** A page is also on the heap as replies, and as the consumer's copies. */
+  private static final int HEAP_BYTES_PER_PAGE_BYTE = 8;
+
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
@@ -68,6 +76,8 @@ public final class FeedFollower {
     }
   }
 
+  private record ProcessedPage(String cursor, boolean isRoundEnded, boolean isComplete) {}
+
   private record Checkpoint(FeedProgress progress, OutputMark mark) {}
 
   /** {@code interval} is the shortest time between the starts of two rounds. */
@@ -79,6 +89,10 @@ public final class FeedFollower {
   private final AtomicReferenceArray<FeedProgress.Part> parts;
   private final Warnings warnings;
   private final MonotonicWallClock clock;
+
+  /** Bounds the pages that are requested or being processed. */
+  private final Semaphore freeBytes;
+
   private final PageAdmission admission = new PageAdmission();
   private @Nullable FeedProgress savedProgress;
 
@@ -88,7 +102,13 @@ public final class FeedFollower {
   /** {@code sources} are clients of one cluster, among which the ranges are divided. */
   public FeedFollower(
       List<PageSource> sources, Settings settings, FeedProgress start, Warnings warnings) {
-    this(sources, settings, start, warnings, new MonotonicWallClock());
+    this(
+        sources,
+        settings,
+        start,
+        warnings,
+        new MonotonicWallClock(),
+        Runtime.getRuntime().maxMemory());
   }
 
   FeedFollower(
@@ -96,7 +116,12 @@ public final class FeedFollower {
       Settings settings,
       FeedProgress start,
       Warnings warnings,
-      MonotonicWallClock clock) {
+      MonotonicWallClock clock,
+      long heapBytes) {
+    freeBytes =
+        new Semaphore(
+            Math.clamp(heapBytes / HEAP_BYTES_PER_PAGE_BYTE, MAX_RESULT_BYTES, Integer.MAX_VALUE),
+            true);
     this.clock = clock;
     this.sources = sources;
     this.settings = settings;
@@ -188,32 +213,45 @@ public final class FeedFollower {
   }
 
   /**
-   * The next page is read while the consumer processes one. After an incomplete page, it also reads
-   * the following round, which has the keys that precede the stored cursor.
+   * After an incomplete page, it also reads the following round, which has the keys that precede
+   * the stored cursor.
    */
   private void followRound(int index, PartitionRange partitions, PageConsumer consumer)
       throws InterruptedException {
     FeedProgress.Part first = parts.get(index);
     long startMillis =
         first.roundStartMillis() != 0 ? first.roundStartMillis() : clock.getUnixMillis();
-    CompletableFuture<ChangePage> next = requestPage(first.cursor(), partitions);
+    String cursor = first.cursor();
     boolean isComplete = true;
     for (int roundCount = 0; roundCount < (isComplete ? 1 : 2); ) {
-      ChangePage page = awaitResult(next);
-      if (!page.isRoundEnded()) {
-        next = requestPage(page.cursor(), partitions);
-      }
-      isComplete &= page.records().size() == 0 || consumer.processRecords(page.records());
+      ProcessedPage page = processPage(cursor, partitions, consumer);
+      cursor = page.cursor();
+      isComplete &= page.isComplete();
       roundCount += page.isRoundEnded() ? 1 : 0;
       if (isComplete) {
         parts.set(
             index,
             page.isRoundEnded()
-                ? new FeedProgress.Part(page.cursor(), 0, startMillis)
-                : new FeedProgress.Part(page.cursor(), startMillis, first.coveredMillis()));
-      } else if (page.isRoundEnded() && roundCount == 1) {
-        next = requestPage(page.cursor(), partitions);
+                ? new FeedProgress.Part(cursor, 0, startMillis)
+                : new FeedProgress.Part(cursor, startMillis, first.coveredMillis()));
       }
+    }
+  }
+
+  private ProcessedPage processPage(String cursor, PartitionRange partitions, PageConsumer consumer)
+      throws InterruptedException {
+    int heldBytes = MAX_RESULT_BYTES;
+    freeBytes.acquire(heldBytes);
+    try {
+      ChangePage page = awaitResult(requestPage(cursor, partitions));
+      RecordList records = page.records();
+      int excessBytes = Math.max(0, heldBytes - records.getByteCount());
+      heldBytes -= excessBytes;
+      freeBytes.release(excessBytes);
+      boolean isComplete = records.size() == 0 || consumer.processRecords(records);
+      return new ProcessedPage(page.cursor(), page.isRoundEnded(), isComplete);
+    } finally {
+      freeBytes.release(heldBytes);
     }
   }
 

@@ -23,7 +23,7 @@ public final class PageAdmission {
   private static final int MIN_WINDOW_BYTES = 512 << 10;
 
   /** A home ends its list at this size. */
-  private static final int MAX_PAGE_BYTES = 512 << 10;
+  static final int MAX_PAGE_BYTES = 512 << 10;
 
   /** Leaves a page most of its timeout, and allows two round trips of almost 1 s. */
   private static final long TARGET_PAGE_NANOS = RouterConfig.DEFAULT.timeoutNanos() * 2 / 5;

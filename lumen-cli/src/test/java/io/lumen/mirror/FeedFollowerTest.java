@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class FeedFollowerTest {
@@ -60,6 +62,41 @@ class FeedFollowerTest {
     assertThat(follower.getProgress().parts().getFirst().coveredMillis()).isZero();
   }
 
+  /** It runs for at least a second, in which no page is processed. */
+  @Test
+  void blockedConsumerHoldsAtMostAnEighthOfTheHeap() throws Exception {
+    int heapBytes = 64 << 20;
+    var records = new RecordList();
+    for (int index = 0; index < 8; index++) {
+      records.add(("meter-" + index).getBytes(UTF_8), 1, new byte[65_000]);
+    }
+    var pageCount = new AtomicInteger();
+    List<Integer> heldCounts = new ArrayList<>();
+
+    new FeedFollower(
+            List.of(
+                (_, _, _, _) -> {
+                  pageCount.incrementAndGet();
+                  return CompletableFuture.completedFuture(new ChangePage(records, "1", false));
+                }),
+            new FeedFollower.Settings("*", Duration.ZERO, null),
+            FeedProgress.createFirst(null),
+            new Warnings(_ -> {}),
+            new MonotonicWallClock(),
+            heapBytes)
+        .followFeed(
+            _ -> {
+              new CountDownLatch(1).await();
+              return true;
+            },
+            () -> {
+              heldCounts.add(pageCount.get());
+              return heldCounts.size() > 1 && heldCounts.getLast() > 0;
+            });
+
+    assertThat(heldCounts.getLast() * records.getByteCount()).isLessThanOrEqualTo(heapBytes / 8);
+  }
+
   @Test
   void retryNamesItsCause() {
     var follower =
@@ -99,6 +136,7 @@ class FeedFollowerTest {
         new FeedFollower.Settings("*", Duration.ZERO, null),
         progress,
         new Warnings(_ -> {}),
-        new MonotonicWallClock(() -> unixMillis, () -> nanos));
+        new MonotonicWallClock(() -> unixMillis, () -> nanos),
+        Long.MAX_VALUE);
   }
 }

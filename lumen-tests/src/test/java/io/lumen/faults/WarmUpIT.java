@@ -33,6 +33,7 @@ class WarmUpIT extends ClusterTestBase {
     assertThat(client.get("lumen-bench:00000000")).isEmpty();
     writeKeys(1);
     cluster.killNodes("node-0");
+    Files.createDirectories(remnant);
     startAndWait("node-0");
 
     assertKeysHave(1);
