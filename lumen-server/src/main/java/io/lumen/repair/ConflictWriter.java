@@ -12,7 +12,6 @@ import io.lumen.protocol.Records;
 import io.lumen.storage.Admission;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -31,20 +30,31 @@ final class ConflictWriter {
     logLimiter = new RateLimiter(context.scheduler, LOG_INTERVAL_NANOS);
   }
 
-  /** Returns whether a marker has replaced the stored value of each of {@code keys}. */
-  boolean storeMarkers(RecordList keys) {
-    var versions = new RecordList();
-    ByteBuffer keyBytes = new ByteSink().put(keys.getBuffer(), 0, keys.getByteCount()).toBuffer();
+  /**
+   * Returns whether a marker has replaced the stored value of each of {@code versions}. A key that
+   * has a higher version by now keeps that.
+   */
+  boolean storeMarkers(RecordList versions) {
+    var storedVersions = new RecordList();
+    ByteBuffer entries =
+        new ByteSink().put(versions.getBuffer(), 0, versions.getByteCount()).toBuffer();
     var batch = new RecordBatch();
-    for (int offset = 0; offset < keyBytes.limit(); ) {
-      offset = batch.wrapPrefix(keyBytes, offset, keyBytes.limit(), Records.ABSENT);
+    for (int offset = 0; offset < entries.limit(); ) {
+      offset = batch.wrapPrefix(entries, offset, entries.limit(), Records.ABSENT);
       context.store.lookUpInBackground(
           batch,
-          (_, stored, storedOffset, _) ->
-              versions.addVersion(Objects.requireNonNull(stored), storedOffset));
+          (index, stored, storedOffset, _) -> {
+            if (stored != null
+                && Records.compareIgnoringValues(
+                        entries, batch.getOffset(index), stored, storedOffset)
+                    == 0) {
+              storedVersions.addVersion(stored, storedOffset);
+            }
+          });
     }
-    return IntStream.range(0, versions.size())
-        .allMatch(index -> storeMarker(versions.getBuffer(), versions.getOffset(index)));
+    return IntStream.range(0, storedVersions.size())
+        .allMatch(
+            index -> storeMarker(storedVersions.getBuffer(), storedVersions.getOffset(index)));
   }
 
   /** Returns false if the marker of the record's version has not fit, or may not be stored. */

@@ -3,15 +3,14 @@ package io.lumen.repair;
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.RecordBatch;
-import io.lumen.protocol.Records;
 import io.lumen.storage.ParallelCopier;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
 
 /** The records of one fetch reply, and the results of those before {@link #endOffset}. */
 final class FetchedRecords implements ParallelCopier.Input {
-  /** The keys whose stored version has another value. */
-  final RecordList conflictKeys = new RecordList();
+  /** The version entries of the records whose stored version has another value. */
+  final RecordList conflictVersions = new RecordList();
 
   ByteBuffer records = Frame.EMPTY_BODY;
   int endOffset;
@@ -30,7 +29,7 @@ final class FetchedRecords implements ParallelCopier.Input {
     for (int index = 0; index < part.getCount(); index++) {
       appliedCount += results[index] == WriteResult.APPLIED ? 1 : 0;
       if (results[index] == WriteResult.CONFLICT) {
-        conflictKeys.addKey(Records.copyKey(part.getBuffer(), part.getOffset(index)));
+        conflictVersions.addVersion(part.getBuffer(), part.getOffset(index));
       }
     }
   }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,7 +126,7 @@ final class RecordReceiver {
     Consumer<Boolean> continuation =
         isStored ->
             resolveConflicts(
-                fetched.conflictKeys,
+                fetched.conflictVersions,
                 isDecided ->
                     completion.accept(
                         isStored && (isDecided || owner.findCopyWriter(sourceDiskId) == null)));
@@ -141,13 +142,15 @@ final class RecordReceiver {
     }
   }
 
-  private void resolveConflicts(RecordList keys, Consumer<Boolean> continuation) {
+  private void resolveConflicts(RecordList versions, Consumer<Boolean> continuation) {
     ConflictWriter copyWriter = owner.findCopyWriter(sourceDiskId);
-    if (keys.size() == 0) {
+    if (versions.size() == 0) {
       continuation.accept(true);
     } else if (resolverLinks == null) {
-      continuation.accept(copyWriter != null && copyWriter.storeMarkers(keys));
+      continuation.accept(copyWriter != null && copyWriter.storeMarkers(versions));
     } else {
+      var keys = new RecordList();
+      IntStream.range(0, versions.size()).forEach(index -> keys.addKey(versions.getKey(index)));
       new ConflictResolver(context, resolverLinks, replicaSet, keys, copyWriter, continuation)
           .start();
     }
