@@ -8,6 +8,12 @@ public final class OutcomeCodes {
    */
   public static final int UNDECIDED = 6;
 
+  /**
+   * In a vote at {@link Versions#LEVEL_5}: SUPERSEDED, followed by the {@link
+   * Records#computeFingerprint fingerprint} of the stored record.
+   */
+  public static final int SUPERSEDED_BY = 8;
+
   private static final int STALE_GENERATION = 7;
   private static final Outcome[] OUTCOMES = Outcome.values();
 

@@ -86,6 +86,8 @@ public final class Records {
         }
       };
 
+  private static final long FINGERPRINT_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
   private Records() {}
 
   public static int getKeyLength(ByteBuffer buffer, int offset) {
@@ -239,6 +241,14 @@ public final class Records {
 
   public static long getValueHash(ByteBuffer buffer, int offset) {
     return buffer.getLong(offset + VALUE_HASH_OFFSET);
+  }
+
+  /** Returns a hash of the record's version and value, which is never 0. Times do not count. */
+  public static int computeFingerprint(ByteBuffer buffer, int offset) {
+    long hash = isTombstone(buffer, offset) ? 1 : getValueHash(buffer, offset);
+    hash = (hash ^ hash >>> 32) * FINGERPRINT_MULTIPLIER + getGeneration(buffer, offset);
+    hash = (hash ^ hash >>> 32) * FINGERPRINT_MULTIPLIER + getSequence(buffer, offset);
+    return (int) ((hash ^ hash >>> 32) * FINGERPRINT_MULTIPLIER >>> 32) | 1;
   }
 
   /** Returns what {@link #getValueHash} returns for a record with this value. */

@@ -53,6 +53,9 @@ public final class WriteRound extends Round {
       onOutcome(index, Outcome.SUPERSEDED);
     }
 
+    /** A voter holds the record with {@code fingerprint}, which supersedes a client's record. */
+    default void onSupersedingRecord(int index, int fingerprint) {}
+
     /** A quorum has acknowledged a client's record, but no quorum agrees on its outcome. */
     default void onDisputedOutcome(int index) {}
   }
@@ -169,6 +172,10 @@ public final class WriteRound extends Round {
     for (var source = new ByteSource(body); source.hasRemaining(); ) {
       int index = getRecordIndex(homeIndex, source.getUnsignedShort());
       int code = source.getUnsignedByte();
+      if (code == OutcomeCodes.SUPERSEDED_BY) {
+        code = OutcomeCodes.encodeOutcome(Outcome.SUPERSEDED);
+        listener.onSupersedingRecord(index, source.getInt());
+      }
       if (deferredCopies != null
           && (code == OutcomeCodes.encodeOutcome(Outcome.CONFLICT)
               || code == OutcomeCodes.UNDECIDED)) {

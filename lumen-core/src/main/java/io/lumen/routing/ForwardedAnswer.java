@@ -55,6 +55,8 @@ public final class ForwardedAnswer {
       body.getBuffer().put(index, (byte) (isUndecided ? OutcomeCodes.UNDECIDED : code));
       if (outcome == Outcome.SAVED && records != null) {
         Records.appendCopy(body, records.getBuffer(), records.getOffset(index));
+      } else if (outcome == Outcome.SUPERSEDED && request instanceof Request.Write write) {
+        body.putInt(write.getSupersedingFingerprint(index));
       }
     }
     if (request instanceof Request.Read read) {

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * The body of a reply to a forwarded or relayed frame: one byte for each record of the frame, and
  * for a read then the record of each key whose byte is SAVED, and last the conflict marker of each
  * whose byte is CONFLICT, which release 0.4.0 ignores. The byte is an {@link Outcome}, {@link
- * OutcomeCodes#UNDECIDED} or {@link #OMITTED}. The only reply to a write whose records are all
- * SAVED is empty.
+ * OutcomeCodes#UNDECIDED} or {@link #OMITTED}. For a write, {@link
+ * Request.Write#getSupersedingFingerprint} follows for each SUPERSEDED byte, which release 0.4.0
+ * omits and ignores. The only reply to a write whose records are all SAVED is empty.
  */
 public final class ForwardedReply {
   /**

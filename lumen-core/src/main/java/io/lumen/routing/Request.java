@@ -193,6 +193,7 @@ abstract sealed class Request {
     private boolean hasOtherOutcomes;
 
     private @Nullable BitSet undecidedIndexes;
+    private int @Nullable [] supersedingFingerprints;
 
     Write(
         RecordList records, Outcome[] outcomes, Origin origin, long startNanos, long timeoutNanos) {
@@ -280,6 +281,21 @@ abstract sealed class Request {
     void markAcknowledged(int index) {
       markIndeterminate(index);
       Objects.requireNonNull(resolver).addAcknowledged(index);
+    }
+
+    /** Keeps the first, because later votes more often name a later write of the same router. */
+    void recordSupersedingFingerprint(int index, int fingerprint) {
+      if (supersedingFingerprints == null) {
+        supersedingFingerprints = new int[recordCount];
+      }
+      if (supersedingFingerprints[index] == 0) {
+        supersedingFingerprints[index] = fingerprint;
+      }
+    }
+
+    /** Returns the fingerprint of a record that has superseded the one at {@code index}, or 0. */
+    int getSupersedingFingerprint(int index) {
+      return supersedingFingerprints == null ? 0 : supersedingFingerprints[index];
     }
 
     Outcome[] getOutcomes() {

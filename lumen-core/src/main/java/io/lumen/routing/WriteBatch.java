@@ -91,6 +91,13 @@ final class WriteBatch extends Batch {
     }
 
     @Override
+    public void onSupersedingRecord(int index, int fingerprint) {
+      if (getRequest(getSlot(index)) instanceof Request.Write request) {
+        request.recordSupersedingFingerprint(getIndex(getSlot(index)), fingerprint);
+      }
+    }
+
+    @Override
     public void onDisputedOutcome(int index) {
       if (takeRequest(getSlot(index)) instanceof Request.Write request) {
         request.markAcknowledged(getIndex(getSlot(index)));
@@ -111,9 +118,13 @@ final class WriteBatch extends Batch {
         return;
       }
       int codesOffset = body.position();
-      @Nullable Outcome[] outcomes = ForwardedReply.decodeOutcomes(new ByteSource(body), count);
+      var source = new ByteSource(body);
+      @Nullable Outcome[] outcomes = ForwardedReply.decodeOutcomes(source, count);
       for (int index = 0; index < count; index++) {
         Outcome outcome = outcomes[index];
+        if (outcome == Outcome.SUPERSEDED && source.hasRemaining()) {
+          onSupersedingRecord(index, source.getInt());
+        }
         if (outcome != null) {
           switch (outcome) {
             case UNAVAILABLE, OVERLOADED, TIMEOUT -> deliverFailure(index, outcome);

@@ -8,6 +8,7 @@ import io.lumen.protocol.ValueLimits;
 import io.lumen.quorum.WriteRound;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>It is also held while an earlier, lower one is open that may end as CONFLICT. Homes that
  *       got that value after the higher version would take it into a cut-off as a late reading.
  *   <li>The outcome that a write's first cover implies replaces the verdict SUPERSEDED only if a
- *       later, higher write has been sent. A cover that implies STALE_GENERATION is on a quorum.
+ *       later, higher write has been sent, and the vote names no other record as the superseding
+ *       one. A cover that implies STALE_GENERATION is on a quorum.
  *   <li>A write with a quorum finishes after the earlier ones that are not lower, and takes account
  *       of their outcomes, because it may have passed them.
  * </ol>
@@ -92,6 +94,9 @@ final class WriteChain extends KeyTable.Owner {
         // No write can overtake one whose outcome depends on its cover before that exists.
         if (coveredEndSerial > 0) {
           recordSentVersion(serial, version);
+          RecordList records = request.getRecords();
+          recordSentFingerprint(
+              serial, Records.computeFingerprint(records.getBuffer(), records.getOffset(index)));
         }
       }
     }
@@ -118,7 +123,15 @@ final class WriteChain extends KeyTable.Owner {
     }
 
     private boolean mayBeOvertaken() {
-      return coveredOutcome != null && getHighestSentAfter(serial).isAbove(version);
+      return coveredOutcome != null
+          && getHighestSentAfter(serial).isAbove(version)
+          && !isSupersededByOtherRecord();
+    }
+
+    /** Returns whether a vote names a record that is none of the later writes. */
+    private boolean isSupersededByOtherRecord() {
+      int fingerprint = request.getSupersedingFingerprint(index);
+      return fingerprint != 0 && lastSerialsByFingerprint.getOrDefault(fingerprint, -1L) < serial;
     }
 
     private boolean mayConflict() {
@@ -267,6 +280,9 @@ final class WriteChain extends KeyTable.Owner {
   /** The sent writes that are above all later ones, so the versions fall as the serials rise. */
   private final TreeMap<Long, KeyVersion> sentVersionsBySerial = new TreeMap<>();
 
+  /** The sent writes that may overtake an entry, in the order of their first attempts. */
+  private final Map<Integer, Long> lastSerialsByFingerprint = new LinkedHashMap<>();
+
   private long nextSerial;
   private int heldCount;
   private int activeReadCount;
@@ -317,6 +333,18 @@ final class WriteChain extends KeyTable.Owner {
       }
       sentVersionsBySerial.put(serial, version);
     }
+  }
+
+  private void recordSentFingerprint(long serial, int fingerprint) {
+    long firstSerial = entries.get(0).serial;
+    for (var serials = lastSerialsByFingerprint.values().iterator();
+        serials.hasNext() && serials.next() < firstSerial; ) {
+      serials.remove();
+    }
+    // The removal moves a repeated write to the end, where it retains no older ones.
+    Long previousSerial = lastSerialsByFingerprint.remove(fingerprint);
+    lastSerialsByFingerprint.put(
+        fingerprint, previousSerial == null ? serial : Math.max(serial, previousSerial));
   }
 
   /** Returns the highest version among the sent writes that were added after {@code serial}. */

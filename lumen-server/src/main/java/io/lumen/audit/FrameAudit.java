@@ -256,7 +256,13 @@ public final class FrameAudit {
       }
       for (var source = new ByteSource(reply.body());
           tombstones != null && source.hasRemaining(); ) {
-        logOutcome(tombstones, source.getUnsignedShort(), source.getUnsignedByte());
+        int index = source.getUnsignedShort();
+        int code = source.getUnsignedByte();
+        if (code == OutcomeCodes.SUPERSEDED_BY) {
+          code = OutcomeCodes.encodeOutcome(Outcome.SUPERSEDED);
+          source.getInt();
+        }
+        logOutcome(tombstones, index, code);
       }
     }
     if (tombstones != null) {

@@ -16,6 +16,7 @@ import io.lumen.protocol.Outcome;
 import io.lumen.protocol.OutcomeCodes;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Status;
+import io.lumen.protocol.Versions;
 import io.lumen.protocol.WriterTimes;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
@@ -231,6 +232,10 @@ public final class ReplicaWriter {
     generationLog.logResets(records, recordResults);
     if (!isWhole) {
       System.arraycopy(partResults, 0, results, appliedCount, part.getCount());
+      for (int index = appliedCount; index < end; index++) {
+        batch.setSupersedingFingerprint(
+            index, part.getSupersedingFingerprint(index - appliedCount));
+      }
     }
     appliedCount = end;
     return true;
@@ -244,7 +249,7 @@ public final class ReplicaWriter {
         records.getPartition(0),
         records.getCount(),
         records.hasTrailer() && isClientWrite(type) ? countLateWrites(records, recordResults) : 0,
-        mayHaveExceptions ? encodeExceptions(records, recordResults) : Frame.EMPTY_BODY,
+        mayHaveExceptions ? encodeExceptions(type, records, recordResults) : Frame.EMPTY_BODY,
         mayHaveExceptions ? listRaisedRecords(records, recordResults) : List.of(),
         frame.status() == Status.AWAITED);
   }
@@ -339,14 +344,20 @@ public final class ReplicaWriter {
   }
 
   /** See {@link io.lumen.quorum.WriteRound}. */
-  private ByteBuffer encodeExceptions(RecordBatch records, WriteResult[] recordResults) {
+  private ByteBuffer encodeExceptions(
+      FrameType type, RecordBatch records, WriteResult[] recordResults) {
+    boolean hasFingerprints =
+        isClientWrite(type) && context.currentRing.getFeatureLevel() >= Versions.LEVEL_5;
     var sink = new ByteSink();
     for (int index = 0; index < records.getCount(); index++) {
       WriteResult result = recordResults[index];
       if (result == WriteResult.APPLIED) {
         continue;
       }
-      if (getOutcome(result) != Outcome.SAVED) {
+      if (result == WriteResult.SUPERSEDED && hasFingerprints) {
+        sink.putShort(index).putByte(OutcomeCodes.SUPERSEDED_BY);
+        sink.putInt(records.getSupersedingFingerprint(index));
+      } else if (getOutcome(result) != Outcome.SAVED) {
         sink.putShort(index).putByte(OutcomeCodes.encodeOutcome(getOutcome(result)));
       }
       if (result == WriteResult.GENERATION_ABOVE_LIMIT) {

@@ -278,6 +278,10 @@ public final class Admission {
     }
     for (int index = batch.getCount() - 1; index >= 0; index--) {
       results[index] = refusedIndexes.get(index) ? WriteResult.REFUSED : results[--admittedCount];
+      if (results[index] == WriteResult.SUPERSEDED) {
+        batch.setSupersedingFingerprint(
+            index, admittedBatch.getSupersedingFingerprint(admittedCount));
+      }
     }
     return rejectedCount;
   }

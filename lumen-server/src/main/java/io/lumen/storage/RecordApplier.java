@@ -145,6 +145,10 @@ final class RecordApplier {
       result = WriteResult.REFUSED;
     }
     results[i] = result;
+    if (result == WriteResult.SUPERSEDED && isClientWrite) {
+      batch.setSupersedingFingerprint(
+          i, Records.computeFingerprint(table.getBuffer(entry), RecordTable.getOffset(entry)));
+    }
     if (requiresErasure(batch, i, entry, result, isClientWrite)) {
       deleteListener.accept(batch.getPartition(i));
     }

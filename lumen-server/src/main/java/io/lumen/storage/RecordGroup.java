@@ -158,6 +158,9 @@ public final class RecordGroup {
         int index = writes.getIndex(rank + next);
         unstoredIndexes.set(index);
         results[index] = selectionResults[next];
+        writes
+            .getRecords()
+            .setSupersedingFingerprint(index, selection.getSupersedingFingerprint(next));
         storedBytes -= selection.getSize(next);
       }
     }

@@ -2,6 +2,7 @@ package io.lumen.routing;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,13 @@ final class ChainDriver {
 
   void markSent(int position) {
     requests.get(position).markSent(0);
+  }
+
+  /** Takes a vote of a home that holds {@code stored}, which supersedes the write. */
+  void recordSupersedingRecord(int position, RecordList stored) {
+    requests
+        .get(position)
+        .recordSupersedingFingerprint(0, Records.computeFingerprint(stored.getBuffer(), 0));
   }
 
   void recordVerdict(int position, Outcome verdict) {

@@ -68,6 +68,9 @@ final class WriteChainModel {
     /** Whether a later, higher write was sent before its verdict. */
     boolean mayBeOvertaken;
 
+    /** The record that the first SUPERSEDED vote has named. */
+    @Nullable Write supersedingWrite;
+
     @Nullable Outcome verdict;
     @Nullable Outcome outcome;
 
@@ -144,12 +147,18 @@ final class WriteChainModel {
             .anyMatch(
                 it ->
                     it.write.equals(call.write)
-                        && (it.verdict == Outcome.SAVED || it.mayBeOvertaken));
+                        && (it.verdict == Outcome.SAVED || isOvertaken(it)));
       }
       if (call.outcome == Outcome.CONFLICT) {
         checkRejection(call.write, position);
       }
     }
+  }
+
+  private boolean isOvertaken(Call call) {
+    return call.mayBeOvertaken
+        && calls.subList(calls.indexOf(call), calls.size()).stream()
+            .anyMatch(later -> later.isSent && later.write.equals(call.supersedingWrite));
   }
 
   /** A value that the homes have only taken as a late reading is in a cut-off. */
@@ -269,15 +278,20 @@ final class WriteChainModel {
     for (Home home : homes) {
       messages.add(
           () -> {
-            Outcome vote = call.write.computeVerdict(home.current);
+            Write stored = home.current;
             home.mergeWrite(call.write);
-            home.uncommittedVotes.add(() -> countVote(position, votes, vote));
+            home.uncommittedVotes.add(() -> countVote(position, votes, stored));
           });
     }
   }
 
-  private void countVote(int position, List<Outcome> votes, Outcome vote) {
-    votes.add(vote);
+  private void countVote(int position, List<Outcome> votes, Write previous) {
+    Call call = calls.get(position);
+    votes.add(call.write.computeVerdict(previous));
+    if (votes.getLast() == Outcome.SUPERSEDED && call.supersedingWrite == null) {
+      call.supersedingWrite = previous;
+      driver.recordSupersedingRecord(position, previous.encodeRecord());
+    }
     if (votes.size() == 2) {
       Outcome verdict = Collections.max(votes, Comparator.comparingInt(VERDICTS::indexOf));
       // A read has written a minority's version back.

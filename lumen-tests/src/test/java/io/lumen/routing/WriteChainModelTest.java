@@ -36,6 +36,7 @@ class WriteChainModelTest {
     "WriteChain$OpenWrites, mayFinish, 1",
     "WriteChain$Entry, inheritOutcome,",
     "WriteChain$Entry, mayBeOvertaken, 0",
+    "WriteChain$Entry, isSupersededByOtherRecord, 0",
     "WriteChain$Entry, hasAttempt, 0",
     "WriteChain$Entry, repeatsSavedValue, 0",
     "WriteChain, needsDurableCover, 0",

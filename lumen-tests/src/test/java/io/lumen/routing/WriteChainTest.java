@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Scripted interleavings that show when a chain sends; {@link WriteChainModelTest} is random. */
@@ -95,21 +96,40 @@ class WriteChainTest {
     assertThat(listOutcomes(5)).containsExactly(SAVED, SAVED, null, SUPERSEDED, null);
   }
 
+  /** After the cover, another writer has saved another value of sequence 2, and then a record. */
+  @ParameterizedTest
+  @CsvSource({"3, 0, SAVED", "5, 1, CONFLICT", "6, 0, SUPERSEDED"})
+  void aWriteThatAnotherWriterSupersededBesideALaterOneIsSuperseded(
+      long sequence, int value, Outcome laterVerdict) {
+    sendOverlappingWrites();
+
+    driver.recordSupersedingRecord(0, createRecord(0, sequence, value));
+    finishWrite(0, SUPERSEDED);
+    finishWrite(1, laterVerdict);
+
+    assertThat(listOutcomes(2)).containsExactly(SUPERSEDED, laterVerdict);
+  }
+
   /**
    * Expected to fail in the sense of docs/known-issues.md: it passes while the bug exists. After
-   * the cover, another writer has saved another value of sequence 2, and then sequence 3. The right
-   * outcome is SUPERSEDED, but the verdicts equal those of a write that sequence 5 has overtaken.
+   * the cover, another writer has saved another value of sequence 2. Then sequence 5 has overtaken
+   * the first write, whose votes so equal those of a sole writer.
    */
   @Test
-  void infersSavedForAWriteThatAnotherWriterSupersededBesideALaterOne() {
+  void infersSavedForAnOvertakenWriteWhoseVersionAnotherWriterHasSaved() {
+    sendOverlappingWrites();
+
+    finishWrite(1, SAVED);
+    driver.recordSupersedingRecord(0, createRecord(0, 5, 0));
+    finishWrite(0, SUPERSEDED);
+
+    assertThat(listOutcomes(2)).containsExactly(SAVED, SAVED);
+  }
+
+  private void sendOverlappingWrites() {
     addWrites(2, 5);
     assertThat(coverWithAbsentKey()).containsExactly(1);
     driver.markSent(1);
-
-    finishWrite(0, SUPERSEDED);
-    finishWrite(1, SAVED);
-
-    assertThat(listOutcomes(2)).containsExactly(SAVED, SAVED);
   }
 
   /** Another writer has saved another value of sequence 2, and then sequence 3. */

@@ -46,6 +46,7 @@ class ParallelAccessTest {
   private static final class Group {
     final List<RecordBatch> writes = new ArrayList<>();
     final List<List<WriteResult>> results = new ArrayList<>();
+    final List<List<Integer>> fingerprints = new ArrayList<>();
     final List<String> foundVersions = new ArrayList<>();
 
     Group(List<RecordList> lists) {
@@ -72,6 +73,7 @@ class ParallelAccessTest {
         var batchResults = new WriteResult[writes.get(index).getCount()];
         target.selectWrite(starts.get(index), batchResults.length, batch, batchResults);
         results.add(List.of(batchResults));
+        fingerprints.add(listSupersedingFingerprints(batch, batchResults));
       }
       assertThat(target.selectLookup(keyStart, keyCount, batch)).isTrue();
       target.visitLookup(
@@ -79,11 +81,21 @@ class ParallelAccessTest {
       target.clear();
     }
 
+    static List<Integer> listSupersedingFingerprints(RecordBatch batch, WriteResult[] results) {
+      return IntStream.range(0, results.length)
+          .filter(index -> results[index] == WriteResult.SUPERSEDED)
+          .mapToObj(batch::getSupersedingFingerprint)
+          .toList();
+    }
+
     void assertSameResultsOn(RecordStore serial) {
       for (int index = 0; index < writes.size(); index++) {
         var expected = new WriteResult[writes.get(index).getCount()];
         serial.write(writes.get(index), true, expected);
         assertThat(results.get(index)).isEqualTo(List.of(expected));
+        assertThat(fingerprints.get(index))
+            .isEqualTo(listSupersedingFingerprints(writes.get(index), expected))
+            .doesNotContain(0);
       }
       List<String> expected = new ArrayList<>();
       serial.lookUp(

@@ -223,7 +223,7 @@ class GenerationTest extends RawRecordFixture {
                     FrameRule.rewriteFrames(
                         home.getAddress(),
                         destination,
-                        it -> it.body().remaining() == body.remaining(),
+                        it -> it.type() == FrameType.ACKNOWLEDGE && it.body().hasRemaining(),
                         it ->
                             new Frame(
                                 it.type(),

@@ -8,6 +8,7 @@ import io.lumen.client.RecordList;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
+import io.lumen.protocol.Records;
 import io.lumen.simulation.FrameRule;
 import io.lumen.simulation.NetworkConditions;
 import java.util.ArrayList;
@@ -139,6 +140,39 @@ class WriteOrderTest extends RawRecordFixture {
     var records = new RecordList();
     IntStream.range(0, writeCount).forEach(sequence -> records.add(KEY, sequence, VALUE));
     return records;
+  }
+
+  /** The other writer saves its records between the cover and the arrival of sequence 2. */
+  @ParameterizedTest(name = "isForwarded={0}")
+  @ValueSource(booleans = {false, true})
+  void onlyOneValueOfAVersionIsSavedBesideAHigherWrite(boolean isForwarded) {
+    startCluster(3);
+    client = isForwarded ? cluster.addForwardingClient() : cluster.addDirectClient();
+    saveRecords(new RecordList().add(KEY, 0, VALUE));
+    List<FrameRule> rules =
+        cluster.getAddresses().stream()
+            .map(
+                it ->
+                    FrameRule.holdFrames(
+                        client.getAddress(), it, WriteOrderTest::startsAtSequence2))
+            .toList();
+    rules.forEach(cluster.getNetwork()::addRule);
+    CompletableFuture<Outcome[]> outcomes =
+        startWrite(new RecordList().add(KEY, 1, VALUE).add(KEY, 2, VALUE).add(KEY, 5, VALUE));
+    assertWithinSeconds(1, () -> rules.stream().anyMatch(FrameRule::hasMatched));
+
+    RecordList otherRecords = new RecordList().add(KEY, 2, new byte[] {1}).add(KEY, 3, VALUE);
+    assertThat(cluster.join(startWrite(getNode(0).getGateway(), otherRecords)))
+        .containsOnly(Outcome.SAVED);
+    rules.forEach(cluster.getNetwork()::removeRule);
+
+    assertThat(cluster.join(outcomes))
+        .containsExactly(Outcome.SAVED, Outcome.SUPERSEDED, Outcome.SAVED);
+  }
+
+  private static boolean startsAtSequence2(Frame frame) {
+    return (frame.type() == FrameType.REPLICATE || frame.type() == FrameType.WRITE)
+        && Records.getSequence(frame.body(), frame.body().position()) == 2;
   }
 
   @Test
