@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * {@link OutcomeCodes#UNDECIDED}.
  *
  * <p>Invariant: a client's record is SUPERSEDED or STALE_GENERATION only if a quorum holds the
- * version that this stands for, so that every later read finds it.
+ * version that this stands for, so that every later read finds it. Outside a ring change, it is CONFLICT only if a quorum has rejected it, so that a cut-off learns of that from any two homes.
  */
 public final class WriteRound extends Round {
   /** Receives the outcomes of a batch. An outcome may be repeated. */
@@ -37,7 +37,7 @@ public final class WriteRound extends Round {
 
     /**
      * Only a read can decide the record: it lacks the vote of a home that gave no verdict, or of a
-     * new home from which it was withheld.
+     * new home from which it was withheld, or only a minority has rejected its value.
      */
     default void onUndecided(int index) {}
 
@@ -320,6 +320,8 @@ public final class WriteRound extends Round {
           listener.onOutcome(index, agreedOutcome);
         } else if (tryAwaitFurtherVote()) {
           isComplete = false;
+        } else if (outcome == Outcome.CONFLICT) {
+          listener.onUndecided(index);
         } else {
           listener.onDisputedOutcome(index);
         }
@@ -343,7 +345,13 @@ public final class WriteRound extends Round {
   }
 
   private boolean needsAgreement(Outcome outcome) {
-    return isClientWrite && (outcome == Outcome.SUPERSEDED || outcome == Outcome.STALE_GENERATION);
+    return isClientWrite
+        && (outcome == Outcome.CONFLICT ? needsRejectingQuorum() : outcome != Outcome.SAVED);
+  }
+
+  /** A ring change withholds a rejected record from the new homes, so no quorum can reject it. */
+  private boolean needsRejectingQuorum() {
+    return !homes.getReplicaSet().isMoving();
   }
 
   /**
@@ -358,8 +366,11 @@ public final class WriteRound extends Round {
     } else if (homes.isQuorum(higherMask) && homes.isQuorum(voterMask & ~staleMask)) {
       return Outcome.SUPERSEDED;
     }
-    int savedMask = voterMask & ~higherMask & ~votes.conflictMasks()[index];
-    return homes.isQuorum(savedMask) ? Outcome.SAVED : null;
+    int conflictMask = voterMask & votes.conflictMasks()[index];
+    if (homes.isQuorum(conflictMask)) {
+      return Outcome.CONFLICT;
+    }
+    return homes.isQuorum(voterMask & ~higherMask & ~conflictMask) ? Outcome.SAVED : null;
   }
 
   private boolean hasQuorumWithRoom(int voteMask, int fullMask) {

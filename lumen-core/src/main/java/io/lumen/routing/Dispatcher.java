@@ -224,6 +224,11 @@ final class Dispatcher {
         : getSetIndex(Records.computePartition(records.getBuffer(), records.getOffset(index)));
   }
 
+  /** Returns whether a ring change is replacing a home of the record at {@code index}. */
+  boolean isMoving(RecordList records, int index) {
+    return Objects.requireNonNull(ring).getReplicaSets().get(getSetIndex(records, index)).isMoving();
+  }
+
   private int getSetIndex(int partition) {
     return Objects.requireNonNull(ring).getReplicaSetIndex(partition);
   }

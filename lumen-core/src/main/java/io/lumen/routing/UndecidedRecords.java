@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the records of one write that ended as {@link OutcomeCodes#UNDECIDED}: it reads their
- * keys, and sends those that do not conflict with the stored value again, unchanged. A higher
- * stored version does not stand for a record in a cut-off, so it decides no outcome.
+ * keys, which gives the homes one value, and sends the records again, unchanged. A higher
+ * stored version does not stand for a record in a cut-off, so it decides no outcome. Another value decides CONFLICT only if no quorum can reject the record: in a tie, or in a ring change.
  *
  * <p>A record that a quorum has acknowledged with different outcomes is not sent again. It gets the
  * outcome that the read implies, whose result is on a quorum.
@@ -96,7 +96,8 @@ final class UndecidedRecords implements Request.Resolver {
       // Only a recovery that has lost the record leaves a lower version.
       return Objects.requireNonNullElse(impliedOutcome, Outcome.TIMEOUT);
     }
-    if (impliedOutcome == Outcome.CONFLICT) {
+    if (impliedOutcome == Outcome.CONFLICT
+        && (stored.isConflict(storedIndex) || dispatcher.isMoving(request.getRecords(), index))) {
       return impliedOutcome;
     }
     return scheduler.getNanos() - request.deadlineNanos < 0 ? null : Outcome.TIMEOUT;

@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.network.Address;
 import static io.lumen.simulation.cluster.CutoffScript.CONFLICT;
 import static io.lumen.simulation.cluster.CutoffScript.KEY;
 import static io.lumen.simulation.cluster.CutoffScript.toBytes;
@@ -43,10 +44,10 @@ class CutoffConflictTest {
     return script.writeOnlyTo(script.createRecord(KEY, sequence, offsetSeconds, value), homes);
   }
 
-  /** Only A takes the value "loser", and then no home has the saved value any more. */
+  /** A takes the value "loser", only B rejects it, and then no home has the saved value any more. */
   private void overwriteRejectedValue() {
     assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
-    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.CONFLICT);
+    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.TIMEOUT);
     script.write(3, 2, "after");
     script.holds.release(repairRules);
   }
@@ -85,7 +86,7 @@ class CutoffConflictTest {
   void marksASavedValueThatOneHomeRejected() {
     writeOnlyTo(2, 1, "loser", script.c);
     assertThat(writeOnlyTo(2, 0, "saved", script.a, script.b)).isEqualTo(Outcome.SAVED);
-    assertThat(writeOnlyTo(2, 0, "saved", script.a, script.c)).isEqualTo(Outcome.CONFLICT);
+    assertThat(writeOnlyTo(2, 0, "saved", script.a, script.c)).isEqualTo(Outcome.SAVED);
 
     assertClosingIsUndecided();
   }
@@ -129,11 +130,43 @@ class CutoffConflictTest {
   @Test
   void marksARejectedValueThatASecondHomeGotAfterAHigherVersion() {
     assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
-    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.CONFLICT);
+    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.TIMEOUT);
     script.write(3, 2, "after");
     assertThat(writeOnlyTo(2, 0, "loser", script.c)).isEqualTo(Outcome.TIMEOUT);
 
     assertClosingIsUndecided();
+  }
+
+  /** C gets the writer's frames only after 500 ms, and none once the writer has its outcome. */
+  @ParameterizedTest(name = "isDiskLost={0}")
+  @ValueSource(booleans = {false, true})
+  void omitsAValueThatGotConflictWithoutTheFirstRejectingHome(boolean isDiskLost) {
+    assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
+    Gateway writer = script.cluster.addDirectClient();
+    script.runFor(1000);
+    List<Address> source = List.of(writer.getAddress());
+    List<FrameRule> rules =
+        script.holds.hold(source, List.of(script.c.getAddress()), FrameType.REPLICATE);
+    script.holds.hold(source, script.cluster.getAddresses(), FrameType.WRITE);
+    RecordList loser = script.createRecord(KEY, 2, 0, "loser");
+    CompletableFuture<Outcome[]> outcomes = script.submit(writer, it -> it.write(loser));
+    script.runFor(500);
+    if (!outcomes.isDone()) {
+      script.holds.release(rules);
+    }
+    assertThat(script.cluster.join(outcomes)).containsExactly(Outcome.CONFLICT);
+    script.write(3, 2, "after");
+    script.holds.release(repairRules);
+
+    if (isDiskLost) {
+      script.replaceDisk(script.b);
+      script.closeCutoff();
+    } else {
+      script.b.powerOff();
+      script.closeDuring(script.b::start);
+    }
+
+    assertThat(script.read()).isEqualTo(isDiskLost ? CONFLICT : "early");
   }
 
   /** Expected to fail: passes while this known issue exists. */
@@ -243,7 +276,7 @@ class CutoffConflictTest {
   @Test
   void omitsALosingValueThatANewHomeHasCopied() {
     assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
-    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.CONFLICT);
+    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.TIMEOUT);
     replaceSecondNode();
 
     closeAndExpect("early");
