@@ -179,7 +179,12 @@ public enum FrameType {
    * Whole partitions; the reply has the count and the digest of the keys with a reading in each. It
    * needs level 5.
    */
-  SUMMARIZE_KEYS(Role.READ);
+  SUMMARIZE_KEYS(Role.READ),
+  /**
+   * From a former member: empty, or its record of the key that the previous reply has named. The
+   * reply is the next key for which the receiver lacks its value, or empty. It needs level 5.
+   */
+  OFFER_VALUE(Role.PEER);
 
   private final Role requiredRole;
 

@@ -64,7 +64,7 @@ record FrameAction(FrameType type, String name, @Nullable String target, boolean
       }
       case CHANGE_CUTOFFS ->
           new FrameAction(type, name, CutoffRequest.decode(body).describe(), false);
-      case GOSSIP -> null; // A node's request to a seed.
+      case GOSSIP, OFFER_VALUE -> null; // Requests of a node outside the ring.
       default ->
           type.getRequiredRole().includes(Role.ADMIN)
               ? new FrameAction(type, name, null, false)

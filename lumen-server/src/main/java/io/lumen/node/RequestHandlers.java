@@ -85,6 +85,7 @@ record RequestHandlers(
       case FETCH_CUTOFF -> cutoffs.handleFetch(call, frame);
       case GET_CUTOFF_REPORT -> cutoffs.handleGetReport(call, frame);
       case CHANGE_CUTOFFS -> operatorHandlers.handleChangeCutoffs(call, frame);
+      case OFFER_VALUE -> repairSource.handleOfferValue(call, frame);
       case GET_TOPOLOGY -> ringLearner.handleGetTopology(call, frame);
       case ANNOUNCE_RING -> ringLearner.handleAnnouncement(call, frame);
       case PREPARE, ACCEPT -> acceptor.handle(call, frame);

@@ -123,12 +123,18 @@ final class ConflictResolver implements ReadRound.RecordListener {
     }
     ByteBuffer buffer = votes.getBuffer();
     int replacedMask = ReplicaSet.OLD_HOME_MASK & ~homes.getReplicaSet().newHomeMask();
-    int replacedOffset = votes.findOffset(Integer.numberOfTrailingZeros(replacedMask));
+    int replacedIndex = Integer.numberOfTrailingZeros(replacedMask);
+    int replacedOffset = votes.findOffset(replacedIndex);
     int highestOffset = findHighestOffset(votes);
     if (Integer.bitCount(replacedMask) == 1 && replacedOffset >= 0) {
       onWinningValue(index, buffer, replacedOffset);
     } else if (ConflictMarkers.isMarker(buffer, highestOffset) || isThirdHomeAbsent(votes)) {
-      decidedIndexes.set(startIndex + index, copyWriter.storeMarker(buffer, highestOffset));
+      long absentDiskId =
+          Integer.bitCount(replacedMask) == 1
+              ? homes.getReplicaSet().homes().get(replacedIndex).diskId()
+              : ConflictWriter.NO_DISK_ID;
+      decidedIndexes.set(
+          startIndex + index, copyWriter.storeMarker(buffer, highestOffset, absentDiskId));
     }
   }
 

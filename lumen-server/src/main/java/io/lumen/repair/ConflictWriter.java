@@ -1,5 +1,12 @@
 package io.lumen.repair;
 
+import java.nio.ByteOrder;
+import java.util.function.Predicate;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Status;
+import io.lumen.protocol.Frame;
+import io.lumen.peer.Call;
+import io.lumen.peer.MissingVotes;
 import io.lumen.client.RecordList;
 import io.lumen.membership.RateLimiter;
 import io.lumen.peer.LogText;
@@ -21,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class ConflictWriter {
   private static final Logger LOG = LoggerFactory.getLogger(ConflictWriter.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** No home's value may replace the marker. */
+  static final long NO_DISK_ID = 0;
 
   private final NodeContext context;
   private final RateLimiter logLimiter;
@@ -54,11 +64,15 @@ final class ConflictWriter {
     }
     return IntStream.range(0, storedVersions.size())
         .allMatch(
-            index -> storeMarker(storedVersions.getBuffer(), storedVersions.getOffset(index)));
+            index -> storeMarker(storedVersions.getBuffer(), storedVersions.getOffset(index), NO_DISK_ID));
   }
 
-  /** Returns false if the marker of the record's version has not fit, or may not be stored. */
-  boolean storeMarker(ByteBuffer buffer, int offset) {
+  /**
+   * Returns false if the marker of the record's version has not fit, or may not be stored.
+   *
+   * @param absentDiskId the disk whose value the copy would have taken, or {@link #NO_DISK_ID}
+   */
+  boolean storeMarker(ByteBuffer buffer, int offset, long absentDiskId) {
     boolean isAllowed = context.mayCopyStoreMarkers();
     if (logLimiter.tryAcquire()) {
       LOG.warn(
@@ -68,7 +82,56 @@ final class ConflictWriter {
     }
     var marker = new ByteSink();
     ConflictMarkers.append(marker, buffer, offset);
-    return isAllowed && replaceValue(context, marker.toBuffer(), 0);
+    if (!isAllowed || !replaceValue(context, marker.toBuffer(), 0)) {
+      return false;
+    }
+    MissingVotes.addEntry(context, new MissingVotes.Entry(absentDiskId, marker.toBuffer()));
+    return true;
+  }
+
+  /** Takes the sender's value for one of its {@link MissingVotes}, and names the next key. */
+  static void handleOfferValue(NodeContext context, Call call, Frame frame) {
+    long diskId = call.caller().getDiskId();
+    Predicate<MissingVotes.Entry> isOwed = it -> diskId != NO_DISK_ID && it.diskId() == diskId;
+    if (frame.body().hasRemaining()) {
+      ByteBuffer record = frame.body().slice().order(ByteOrder.LITTLE_ENDIAN);
+      Records.checkRecord(record, 0, record.limit(), Records.ABSENT);
+      Predicate<MissingVotes.Entry> isOffered = isOwed.and(it -> it.hasKeyOf(record));
+      if (MissingVotes.listEntries(context).stream()
+              .anyMatch(isOffered.and(it -> mayReplaceMarker(context, it.marker(), record)))
+          && !replaceValue(context, record, 0)) {
+        call.reply(Status.OVERLOADED);
+        return;
+      }
+      MissingVotes.removeEntries(context, isOffered);
+    }
+    var nextKey = new ByteSink();
+    MissingVotes.listEntries(context).stream()
+        .filter(isOwed)
+        .findFirst()
+        .ifPresent(it -> Records.appendAbsent(nextKey, it.marker(), 0));
+    if (frame.body().hasRemaining()) {
+      // The sender may drop its records after the reply.
+      context.committer.runWhenDurable(
+          context.store.getPendingCommit(), nextKey, () -> call.reply(nextKey.toBuffer()));
+      context.committer.requestCommit();
+    } else {
+      call.reply(nextKey.toBuffer());
+    }
+  }
+
+  /** Returns whether {@code marker} is still stored, and {@code record} has its version. */
+  private static boolean mayReplaceMarker(
+      NodeContext context, ByteBuffer marker, ByteBuffer record) {
+    var stored = new RecordList();
+    context.store.lookUpInBackground(
+        new RecordBatch().wrapVersions(marker),
+        (_, buffer, offset, _) -> {
+          if (buffer != null && Records.isDuplicate(buffer, offset, marker, 0)) {
+            stored.addVersion(buffer, offset);
+          }
+        });
+    return stored.size() > 0 && Records.compareIgnoringValues(marker, 0, record, 0) == 0;
   }
 
   /** Returns false if the record has not fit. */

@@ -228,6 +228,10 @@ public final class RepairSource {
     context.statistics.repairRecordsSent += successors.getRecordCount();
   }
 
+  public void handleOfferValue(Call call, Frame frame) {
+    ConflictWriter.handleOfferValue(context, call, frame);
+  }
+
   /**
    * The request is an interval of the replica set. The reply is a durable commit. It does not rise
    * with commits of metadata alone, or idle homes would store each other's watermarks forever.

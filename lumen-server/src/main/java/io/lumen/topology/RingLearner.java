@@ -1,5 +1,6 @@
 package io.lumen.topology;
 
+import io.lumen.peer.MissingVotes;
 import io.lumen.membership.LocalProblems;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
@@ -52,6 +53,7 @@ public final class RingLearner {
   private final RingConflicts conflicts;
   private final PartitionDropper dropper;
   private final RecordWriteBack writeBack;
+  private final ValueOffers offers;
   private final SuspectRecords suspectRecords;
   private final VotingState voting;
   private final PeerLinks links;
@@ -86,6 +88,7 @@ public final class RingLearner {
     fetcher = new RingFetcher(context, network, this::onRingFetched);
     conflicts = new RingConflicts(context, fetcher, problems);
     writeBack = new RecordWriteBack(context, links);
+    offers = new ValueOffers(context, links);
     dropper = new PartitionDropper(context, voting, links, writeBack);
     this.suspectRecords = suspectRecords;
     this.voting = voting;
@@ -117,6 +120,7 @@ public final class RingLearner {
     dropper.tick(nowNanos, isAbandoned());
     if (!isAbandoned()) {
       writeBack.resumeSteps();
+      offers.startOffers();
     }
   }
 
@@ -126,13 +130,13 @@ public final class RingLearner {
 
   /**
    * Returns whether this node must not receive partitions in a change that follows {@code epoch}:
-   * it is outside the ring and must write records back, or has records and has not adopted that
+   * it is outside the ring and must write records back or offer them, or has records and has not adopted that
    * epoch, which may follow a recovery.
    */
   boolean delaysJoin(int epoch) {
     return context.currentRing.getEpoch() < epoch
         ? context.store.getRecordCount() > 0
-        : context.currentRing.findSelf() == null && writeBack.delaysJoin();
+        : context.currentRing.findSelf() == null && (writeBack.delaysJoin() || offers.delaysJoin());
   }
 
   /** Puts the stored ring, if there is one, into effect. */
@@ -183,6 +187,7 @@ public final class RingLearner {
             .toList());
     context.currentRing.setRing(ring, context.getDiskId());
     listener.accept(ring);
+    MissingVotes.onRingChanged(context);
     writeBack.onRingChanged();
     dropper.onRingChanged(ring);
   }

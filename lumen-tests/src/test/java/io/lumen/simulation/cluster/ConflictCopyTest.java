@@ -148,23 +148,63 @@ class ConflictCopyTest extends RecoveryFixture {
     assertHomesHold(saved);
   }
 
-  /** Expected to fail once this open bug is fixed: the evicted disk could still decide the tie. */
-  @Test
-  void evictionOfAnIntactHomeLeavesAMarker() {
-    startCluster(6);
-    byte[] key = keys.getFirst();
-    List<SimulatedNode> homes = listHomes(key);
-    RecordList savedRecord = createRecords(List.of(key), SEQUENCE, "saved");
+  /** Evicts and returns the home that has only {@code heldKeys}. Its successor marks every key. */
+  private SimulatedNode evictHolder(List<byte[]> tiedKeys, List<byte[]> heldKeys) {
+    List<SimulatedNode> homes = listHomes(tiedKeys.getFirst());
     var holds = new FrameHolds(cluster);
     List<FrameRule> rules =
         homes.stream().flatMap(it -> holds.drop(it, FrameType.GET_DIGESTS).stream()).toList();
-    storeRecords(homes.get(2), createRecords(List.of(key), SEQUENCE, "earlier"));
-    storeRecords(homes.get(0), savedRecord);
-    storeRecords(homes.get(1), savedRecord);
+    storeRecords(homes.get(2), createRecords(tiedKeys, SEQUENCE, "earlier"));
+    storeRecords(homes.get(0), createRecords(heldKeys, SEQUENCE, "saved"));
+    storeRecords(homes.get(1), createRecords(tiedKeys, SEQUENCE, "saved"));
 
     evictNode(homes.get(0));
-    homes.get(0).start();
     holds.release(rules);
+    assertThat(tiedKeys).allMatch(key -> isMarker(listHomes(key).getFirst(), key));
+    return homes.get(0);
+  }
+
+  private List<byte[]> listKeysOfOneReplicaSet() {
+    return IntStream.range(0, 60)
+        .mapToObj(index -> ("#tie-" + index).getBytes(UTF_8))
+        .filter(it -> listHomes(it).equals(listHomes(keys.getFirst())))
+        .toList();
+  }
+
+  @ParameterizedTest(name = "isSuccessorRestarted={0}")
+  @ValueSource(booleans = {false, true})
+  void evictedHomeReplacesItsSuccessorsMarkersWhenItReturns(boolean isSuccessorRestarted) {
+    startCluster(6);
+    List<byte[]> tiedKeys = listKeysOfOneReplicaSet();
+    List<byte[]> heldKeys = List.of(tiedKeys.getFirst(), tiedKeys.getLast());
+    assertThat(tiedKeys).hasSizeGreaterThan(heldKeys.size());
+    SimulatedNode evicted = evictHolder(tiedKeys, heldKeys);
+    if (isSuccessorRestarted) {
+      SimulatedNode successor = listHomes(tiedKeys.getFirst()).getFirst();
+      successor.powerOff();
+      successor.start();
+      assertWithinSeconds(60, () -> cluster.isVotingInLatestRing(successor));
+    }
+
+    evicted.start();
+    runForSeconds(300);
+
+    assertHomesHold(createRecords(heldKeys, SEQUENCE, "saved"));
+  }
+
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void markerStaysIfTheSuccessorLeavesBeforeTheEvictedHomeReturns() {
+    startCluster(6);
+    byte[] key = keys.getFirst();
+    SimulatedNode evicted = evictHolder(List.of(key), List.of(key));
+    SimulatedNode successor = listHomes(key).getFirst();
+    cluster.addNode(successor.getRack()).start();
+    assertWithinSeconds(120, () -> getRing().isStable() && getRing().getMembers().size() == 6);
+    cluster.getOperator().remove(successor);
+    assertWithinSeconds(120, () -> getRing().findMember(successor.getDiskId()) == null);
+
+    evicted.start();
     runForSeconds(300);
 
     assertThat(listHomes(key)).anyMatch(home -> isMarker(home, key));
