@@ -19,3 +19,4 @@ or if the stored sequence of its generation is no time in milliseconds. That is 
 
 **Cost.** One read for each row with `--time-format`; see the [measurement](../../measurements/import-with-times.md).
 A key that was never written has no unit to compare with. The read and the write are not atomic, so a key's first live write between them is not seen.
+`ImportTimeTest.timeAsSequenceOfANewKeySupersedesItsLaterCounter` shows the first. No import can detect it: a meter that will send milliseconds gives the same file and the same empty key.

@@ -3,6 +3,7 @@ package io.lumen.backup;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.WriterTimes;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What the target of an import holds for a key.
@@ -16,6 +17,12 @@ record StoredVersion(
   /** September 2001 in Unix milliseconds: far above a counter, or a time in seconds. */
   private static final long MIN_TIME_SEQUENCE = 1_000_000_000_000L;
 
+  /** A sequence may be a local time. */
+  private static final long MAX_WRITER_TIME_DISTANCE_SECONDS = TimeUnit.DAYS.toSeconds(1);
+
+  /** A reading may arrive in a backfill, and be deleted long after it was taken. */
+  private static final long MAX_ARRIVAL_DISTANCE_SECONDS = TimeUnit.DAYS.toSeconds(366);
+
   /**
    * Returns whether {@code row}, whose sequence is its time, would replace a later reading, or
    * outrank all further sequences of a writer that does not use Unix milliseconds.
@@ -28,17 +35,28 @@ record StoredVersion(
     if (version.sequence() == Records.ABSENT || row.getVersion().compareTo(version) <= 0) {
       return false;
     }
-    return (row.generation() == version.generation() && !hasTimeSequence())
-        || (!version.isDeleted() && getReadingTime() > row.receiveTime());
+    return (row.generation() == version.generation() && !hasTimeSequence(row))
+        || (!version.isDeleted() && getReadingTime(row) > row.receiveTime());
   }
 
-  private boolean hasTimeSequence() {
-    return version.sequence() >= MIN_TIME_SEQUENCE || convertSequence(version.sequence()) == time;
+  /**
+   * Returns whether the sequence, as Unix milliseconds, fits the stored time, or else the row's.
+   */
+  private boolean hasTimeSequence(BackupRecord row) {
+    long sequenceTime = convertSequence(version.sequence());
+    long maxDistanceSeconds =
+        hasWriterTime && !version.isDeleted()
+            ? MAX_WRITER_TIME_DISTANCE_SECONDS
+            : MAX_ARRIVAL_DISTANCE_SECONDS;
+    return sequenceTime == time
+        || (version.sequence() >= MIN_TIME_SEQUENCE
+            && Math.abs(sequenceTime - (time == 0 ? row.receiveTime() : time))
+                <= maxDistanceSeconds);
   }
 
   /** An arrival includes the ingest lag, which a sequence does not. */
-  private long getReadingTime() {
-    return hasWriterTime || !hasTimeSequence()
+  private long getReadingTime(BackupRecord row) {
+    return hasWriterTime || !hasTimeSequence(row)
         ? time
         : Math.min(time, convertSequence(version.sequence()));
   }

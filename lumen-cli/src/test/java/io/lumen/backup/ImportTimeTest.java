@@ -54,6 +54,17 @@ class ImportTimeTest {
     return records;
   }
 
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void timeAsSequenceOfANewKeySupersedesItsLaterCounter() throws IOException {
+    importText(TIME_MAPPING, "key,sequence,value\nk,2025-12-31T23:50Z,old\n");
+
+    ImportSummary summary = importText(INTEGER_MAPPING, "key,sequence,value\nk,10,new\n");
+
+    assertThat(summary.getSupersededCount()).isOne();
+    assertThat(summary.getConflictCount()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-600, 0, 60})
   void timeFormatSendsAWriterTime(long leadSeconds) throws IOException {
@@ -81,6 +92,10 @@ class ImportTimeTest {
           later counter, untimed  | 10              | 1767225600 |            |          | 0              | conflict
           earlier counter         | 10              |            | 1767220000 |          | 0              | conflict
           counter of 0.1.0        | 10              | 0          |            |          | 0              | conflict
+          13-digit counter        | 1000000000042   |            | 1767220000 |          | 0              | conflict
+          the same, untimed       | 1000000000042   | 1767220000 |            |          | 0              | conflict
+          the same, of 0.1.0      | 1000000000042   | 0          |            |          | 0              | conflict
+          time of 0.1.0           | 1767220000000   | 0          |            |          | 0              | saved
           Unix seconds            | 1767220000      | 1767220000 |            |          | 0              | conflict
           deleted counter         | 10              | 1767225600 |            | deleted  | 0              | conflict
           earlier time            | 1767220000000   |            | 1767220000 |          | 0              | saved
