@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 interface PlainOperations {
   /**
    * Writes as {@link Router#write} does, with {@code deadlineNanos}. It is counted in the metrics.
+   * The records have stored generations, which the clock does not limit.
    */
   CompletableFuture<Outcome[]> write(RecordList records, long deadlineNanos);
 

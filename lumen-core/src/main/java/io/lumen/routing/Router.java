@@ -422,8 +422,13 @@ public final class Router {
   private final class InternalOperations implements PlainOperations {
     @Override
     public CompletableFuture<Outcome[]> write(RecordList records, long deadlineNanos) {
-      return Router.this.write(
-          records, new Outcome[records.size()], true, deadlineNanos - config.timeoutNanos(), null);
+      var outcomes = new Outcome[records.size()];
+      long startNanos = deadlineNanos - config.timeoutNanos();
+      var request =
+          new Request.Write(
+              records, outcomes, Request.Origin.CALLER, startNanos, config.timeoutNanos());
+      request.isAwaited = true;
+      return submitOwn(request, null, () -> outcomes);
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.lumen.simulation.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.client.RecordList;
 import io.lumen.client.ScanPage;
@@ -271,6 +273,57 @@ class LifeCycleTest {
     a.kill();
 
     assertThat(listSilent(60)).containsExactly(1L);
+  }
+
+  /** Expected to fail: passes while this known issue exists. A has the first attempt's time. */
+  @Test
+  void readsOfARetriedWriteReturnEitherReceiveTime() {
+    long retryTime = getUnixSeconds();
+    storeOn(createReading(0, 1, retryTime - 45), a);
+    storeOn(createReading(0, 1, retryTime), b, c);
+    c.getProcess().pause();
+    assertThat(readReceiveTime()).isEqualTo(retryTime - 45);
+
+    c.getProcess().resume();
+    a.kill();
+
+    assertThat(readReceiveTime()).isEqualTo(retryTime);
+  }
+
+  private long readReceiveTime() {
+    RecordList records = callRouter(router -> router.read(new RecordList().addKey(KEY)));
+    return Records.getReceiveTime(records.getBuffer(), records.getOffset(0));
+  }
+
+  /** Stores what a clock that was a year ahead left under release 0.4.0. */
+  private long storeFutureGeneration() {
+    long futureGeneration = cluster.getSimulation().getUnixMillis() + DAYS.toMillis(365);
+    RecordList record = new RecordList().add(KEY, futureGeneration, 1, VALUE);
+    Records.setRestoredReceiveTime(record.getBuffer(), 0, getUnixSeconds());
+    storeOn(record, a, b);
+    return futureGeneration;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "forwarded", "node"})
+  void deletesAKeyWithAFutureGeneration(String path) {
+    gateway = selectGateway(path);
+    long futureGeneration = storeFutureGeneration();
+
+    assertThat(deleteCurrent()).isEqualTo(Outcome.SAVED);
+
+    assertThat(callRouter(router -> router.read(new RecordList().addKey(KEY))).getVersion(0))
+        .isEqualTo(new KeyVersion(futureGeneration, 1, true));
+  }
+
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void keyWithAFutureGenerationRefusesReadings() {
+    long futureGeneration = storeFutureGeneration();
+
+    assertThat(writeReading(2)).isEqualTo(Outcome.STALE_GENERATION);
+    generation = futureGeneration;
+    assertThatThrownBy(() -> writeReading(2)).hasMessageContaining("one day ahead");
   }
 
   /** C has missed the first value, and has stored the second as new. */
