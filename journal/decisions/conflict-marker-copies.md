@@ -16,6 +16,8 @@ Status: current.
 | The replaced home's value, in every change (the first design) | **A saved value is replaced if two homes change.** The first new home acknowledges x, and then takes its predecessor's y. The second has copied y before x existed. |
 | The rule above | None is replaced, and it stays readable unless a home was absent. |
 
+**A returning home** [replaces the marker that stands for it](../bugs/history/join-beside-stopped-home-loses-saved-value.md#an-eviction).
+
 **A recovery** may have no quorum to read from. If two old homes remain, they now keep their values, and the new home stores a marker when they differ. With fewer, the earlier value still wins: that partition has lost data anyway. The model does not cover recoveries.
 
 **Below feature level 5,** 0.4.0 would serve a marker as an empty value. So the copy waits and logs the key, and a recovery, which cannot wait, selects by time.

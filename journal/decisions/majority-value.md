@@ -1,6 +1,6 @@
 # Of two values for one version, the value that two homes hold wins
 
-Status: current, except that [a tie is never decided](../bugs/history/saved-value-replaced-while-home-is-down.md), and [the anomaly of the model is fixed](../bugs/history/read-returns-losing-value.md).
+Status: current, except that [a tie is never decided](../bugs/history/saved-value-replaced-while-home-is-down.md), [the anomaly of the model is fixed](../bugs/history/read-returns-losing-value.md), and [`CONFLICT` needs a quorum](../bugs/cutoffs/one-rejection-lets-a-cutoff-bill-the-loser.md).
 
 **Problem.** Release 0.3.0 let the earlier receive time, and within one second the hash, decide between two values of one version, on one peer's
 word. A value that only one home held could so replace the one that two homes had acknowledged as `SAVED`. It needed no fault: a

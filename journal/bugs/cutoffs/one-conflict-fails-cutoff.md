@@ -1,6 +1,6 @@
 # One meter with two values failed a cut-off, or was billed the rejected value
 
-Status: fixed, unless the evidence of the rejection is missing.
+Status: fixed, unless the evidence of the rejection is missing, which [now has two copies](one-rejection-lets-a-cutoff-bill-the-loser.md).
 
 **Found by** the simulator's seeds, and a review of the known issues. One undecided key failed the cut-off of all meters. A tie with a `DOWN` third home was decided by receive time, and a value that got `CONFLICT` was billed if a delayed frame gave it a second vote.
 

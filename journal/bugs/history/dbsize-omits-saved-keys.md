@@ -28,3 +28,12 @@ The counts were also right through the upgraded nodes at each step of an upgrade
 
 A large table is `TIMEOUT` if millions of its keys must be listed: during an upgrade, or while no two homes agree, as in a fast import. That threshold was not measured.
 The sum is of unkeyed 64-bit hashes, so keys that were crafted to collide could hide a difference until repair. The totals of the status and the metrics are still one home's, and so an estimate.
+
+## What remains
+
+Neither was attempted beyond reading.
+
+| Bug | Expected-to-fail test of `ExactKeyCountTest` | Why it stays |
+|---|---|---|
+| Three keys with one hash, of which each home has missed another, count as 2. | `omitsAKeyIfEachHomeHasMissedAnotherOneOfEqualHashes` | Mixing a secret into the key hash does not help, because the keys' hashes are equal. A keyed hash of the key's bytes would run for every new key and in every replay, which starts before a node knows its cluster. |
+| The gossiped total is 10 of 110 keys. | `gossipedTotalOmitsTheKeysThatTheCountingHomeHasMissed` | Each survey would need a quorum's count. That lists keys while homes differ, and fails without a quorum, which is when an operator needs the status. |

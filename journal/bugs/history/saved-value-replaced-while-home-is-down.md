@@ -22,3 +22,8 @@ That favours exactly the write that timed out before its retry.
 **Cost.** A key with two values is unreadable while one of its homes is away, where it used to give an answer that was right by chance.
 
 **Tests.** The tester's script, adapted to take `CONFLICT` as a sign of the healed partition, exits with 1 on release 0.4.0, and now with 0. `TiedValuesTest`, and `ConflictIT` for the interfaces. `SavedValueChecker` excused every ring change, lost disk and `DOWN` verdict; it now excuses only a recovery of that partition.
+With `selectAction` changed to select a value in a tie again, 4 of the 8 cases of `TiedValuesTest` fail: the three reads, and the scan with the feed.
+
+**The manual contradicted itself** (C1): a wrong verdict costs "never data", but a `DOWN` home could change the winning value. The first statement stands, and the second is deleted.
+`TiedValuesTest` keeps a holder `DOWN` for over 30 s, and then reads the saved value. A verdict that leads to an eviction [makes the key unreadable until that node returns](join-beside-stopped-home-loses-saved-value.md), and replaces no value.
+Two open bugs still depend on a verdict: [a cut-off's only rejecting home](../cutoffs/one-rejection-lets-a-cutoff-bill-the-loser.md#what-remains), and [the witnesses of a rolled-back disk](../restart/rollback-with-all-witnesses-down.md).

@@ -1,6 +1,6 @@
 # A timed-out value replaces the `SAVED` one while a holder is `DOWN`
 
-Status: open.
+Status: superseded by [its fix](../history/saved-value-replaced-while-home-is-down.md).
 
 **Found by** an independent tester (a model). Two values were written for one version. With one holder of the saved one killed, a read made the other permanent. One meter's two values can also fail a whole cut-off, a cut-off can keep a rejected value, a read can return the loser, and two mirrored sites can keep different ones.
 

@@ -10,7 +10,7 @@ The new tests that use real threads or processes passed once on 2 cores, and rea
 | `AvailabilityChecker` and `check-history` excused every `CONFLICT` of a read. | **Loosened; fixed.** The first now needs a missing old home or a ring change of that partition, and the second needs two sent values. 400 seeds passed. A read that does not await the third vote fails 4 of 20. |
 | `CutoffChecker` excused a losing value after a recovery of any partition. | **Loosened; fixed.** Its later excuse, a late value below a higher conflict, is narrower than that of 0ec93e67. |
 | `DeferredLinksTest` and `SlowNodeLatencyTest` replaced two cases with another duration and load. | **Loosened; fixed.** The original cases are regression tests now. |
-| Tests of `UNDECIDED` were deleted, but `UndecidedRecords` stays for sealed homes of 0.4.0. | **Partly restored.** No test has its resend, or a stalled replica set in the same batch. |
+| Tests of `UNDECIDED` were deleted, but `UndecidedRecords` stays for sealed homes of 0.4.0. | **Restored.** `UndecidedRecordsTest` has its resend, and a stalled replica set in the same batch. Each case fails without its rule. |
 | `WarmUpIT` | **Weaker; open.** With `--warm-up=1s`, the case without shared tokens runs no load round; the replaced script had 5 s. The erased disk's case accepts a warm-up or its omission, so it proves neither. |
 | Three cases of `CutoffConflictTest` expect `CONFLICT` instead of an acknowledged value. | **A cost of [a fix](../cutoffs/one-conflict-fails-cutoff.md),** even with all disks intact. `CutoffChecker` accepts a marker for any version with two values, so only scripted tests detect a needless one. |
 | Reads of tied values expect `CONFLICT`, also while the third home is only paused. | Intended: the old tests demanded a guess. The saved value's checks are stricter. |

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * {@link OutcomeCodes#UNDECIDED}.
  *
  * <p>Invariant: a client's record is SUPERSEDED or STALE_GENERATION only if a quorum holds the
- * version that this stands for, so that every later read finds it. Outside a ring change, it is CONFLICT only if a quorum has rejected it, so that a cut-off learns of that from any two homes.
+ * version that this stands for, so that every later read finds it. Outside a ring change, it is
+ * CONFLICT only if a quorum has rejected it, so that a cut-off learns of that from any two homes.
  */
 public final class WriteRound extends Round {
   /** Receives the outcomes of a batch. An outcome may be repeated. */

@@ -226,7 +226,10 @@ final class Dispatcher {
 
   /** Returns whether a ring change is replacing a home of the record at {@code index}. */
   boolean isMoving(RecordList records, int index) {
-    return Objects.requireNonNull(ring).getReplicaSets().get(getSetIndex(records, index)).isMoving();
+    return Objects.requireNonNull(ring)
+        .getReplicaSets()
+        .get(getSetIndex(records, index))
+        .isMoving();
   }
 
   private int getSetIndex(int partition) {

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the records of one write that ended as {@link OutcomeCodes#UNDECIDED}: it reads their
- * keys, which gives the homes one value, and sends the records again, unchanged. A higher
- * stored version does not stand for a record in a cut-off, so it decides no outcome. Another value decides CONFLICT only if no quorum can reject the record: in a tie, or in a ring change.
+ * keys, which gives the homes one value, and sends the records again, unchanged. A higher stored
+ * version does not stand for a record in a cut-off, so it decides no outcome. Another value decides
+ * CONFLICT only if no quorum can reject the record: in a tie, or in a ring change.
  *
  * <p>A record that a quorum has acknowledged with different outcomes is not sent again. It gets the
  * outcome that the read implies, whose result is on a quorum.

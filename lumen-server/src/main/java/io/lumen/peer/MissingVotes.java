@@ -33,7 +33,8 @@ public final class MissingVotes {
   public static List<Entry> listEntries(NodeContext context) {
     List<Entry> entries = new ArrayList<>();
     byte[] value = context.store.getMetadata(METADATA_KEY);
-    for (var source = new ByteSource(value == null ? new byte[0] : value); source.hasRemaining(); ) {
+    for (var source = new ByteSource(value == null ? new byte[0] : value);
+        source.hasRemaining(); ) {
       entries.add(new Entry(source.getLong(), source.getRecord()));
     }
     return entries;

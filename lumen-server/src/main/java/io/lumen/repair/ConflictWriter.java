@@ -1,25 +1,24 @@
 package io.lumen.repair;
 
-import java.nio.ByteOrder;
-import java.util.function.Predicate;
-import io.lumen.protocol.ByteSource;
-import io.lumen.protocol.Status;
-import io.lumen.protocol.Frame;
-import io.lumen.peer.Call;
-import io.lumen.peer.MissingVotes;
 import io.lumen.client.RecordList;
 import io.lumen.membership.RateLimiter;
+import io.lumen.peer.Call;
 import io.lumen.peer.LogText;
+import io.lumen.peer.MissingVotes;
 import io.lumen.peer.NodeContext;
 import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ConflictMarkers;
 import io.lumen.protocol.ConflictRule;
+import io.lumen.protocol.Frame;
 import io.lumen.protocol.RecordBatch;
 import io.lumen.protocol.Records;
+import io.lumen.protocol.Status;
 import io.lumen.storage.Admission;
 import io.lumen.storage.WriteResult;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +63,9 @@ final class ConflictWriter {
     }
     return IntStream.range(0, storedVersions.size())
         .allMatch(
-            index -> storeMarker(storedVersions.getBuffer(), storedVersions.getOffset(index), NO_DISK_ID));
+            index ->
+                storeMarker(
+                    storedVersions.getBuffer(), storedVersions.getOffset(index), NO_DISK_ID));
   }
 
   /**

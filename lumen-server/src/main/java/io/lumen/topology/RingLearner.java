@@ -1,12 +1,12 @@
 package io.lumen.topology;
 
-import io.lumen.peer.MissingVotes;
 import io.lumen.membership.LocalProblems;
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
 import io.lumen.network.Address;
 import io.lumen.network.Network;
 import io.lumen.peer.Call;
+import io.lumen.peer.MissingVotes;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.peer.VotingState;
@@ -130,8 +130,8 @@ public final class RingLearner {
 
   /**
    * Returns whether this node must not receive partitions in a change that follows {@code epoch}:
-   * it is outside the ring and must write records back or offer them, or has records and has not adopted that
-   * epoch, which may follow a recovery.
+   * it is outside the ring and must write records back or offer them, or has records and has not
+   * adopted that epoch, which may follow a recovery.
    */
   boolean delaysJoin(int epoch) {
     return context.currentRing.getEpoch() < epoch

@@ -41,7 +41,8 @@ final class ValueOffers {
   /** Returns whether the first offer to a home has not ended. */
   boolean delaysJoin() {
     return listRecipients().stream()
-        .anyMatch(it -> statesByDiskId.getOrDefault(it, State.FIRST_ATTEMPT) == State.FIRST_ATTEMPT);
+        .anyMatch(
+            it -> statesByDiskId.getOrDefault(it, State.FIRST_ATTEMPT) == State.FIRST_ATTEMPT);
   }
 
   void startOffers() {

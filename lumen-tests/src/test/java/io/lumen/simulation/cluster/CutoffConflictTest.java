@@ -1,6 +1,5 @@
 package io.lumen.simulation.cluster;
 
-import io.lumen.network.Address;
 import static io.lumen.simulation.cluster.CutoffScript.CONFLICT;
 import static io.lumen.simulation.cluster.CutoffScript.KEY;
 import static io.lumen.simulation.cluster.CutoffScript.toBytes;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lumen.client.RecordList;
+import io.lumen.network.Address;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
@@ -44,7 +44,9 @@ class CutoffConflictTest {
     return script.writeOnlyTo(script.createRecord(KEY, sequence, offsetSeconds, value), homes);
   }
 
-  /** A takes the value "loser", only B rejects it, and then no home has the saved value any more. */
+  /**
+   * A takes the value "loser", only B rejects it, and then no home has the saved value any more.
+   */
   private void overwriteRejectedValue() {
     assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
     assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.TIMEOUT);
@@ -81,7 +83,7 @@ class CutoffConflictTest {
     closeAndExpect("early");
   }
 
-  /** The homes cannot tell this from a value that the second home got after a higher version. */
+  /** Expected to fail: passes while this known issue exists. The saved value should count. */
   @Test
   void marksASavedValueThatOneHomeRejected() {
     writeOnlyTo(2, 1, "loser", script.c);
@@ -135,6 +137,35 @@ class CutoffConflictTest {
     assertThat(writeOnlyTo(2, 0, "loser", script.c)).isEqualTo(Outcome.TIMEOUT);
 
     assertClosingIsUndecided();
+  }
+
+  /**
+   * C is paused, so the writer gets CONFLICT from a tie, in which only B has rejected the value.
+   */
+  private void rejectValueInATie() {
+    assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
+    script.c.getProcess().pause();
+    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.CONFLICT);
+    script.c.getProcess().resume();
+    script.write(3, 2, "after");
+  }
+
+  @Test
+  void marksAValueThatLostATieAndReachedASecondHomeAfterAHigherVersion() {
+    rejectValueInATie();
+    assertThat(writeOnlyTo(2, 0, "loser", script.c)).isEqualTo(Outcome.TIMEOUT);
+
+    assertClosingIsUndecided();
+  }
+
+  /** Expected to fail: passes while this known issue exists. */
+  @Test
+  void keepsAValueThatLostATieIfTheOnlyRejectingHomeIsLost() {
+    rejectValueInATie();
+    script.holds.release(repairRules);
+    script.replaceDisk(script.b);
+
+    closeAndExpect("loser");
   }
 
   /** C gets the writer's frames only after 500 ms, and none once the writer has its outcome. */
@@ -417,6 +448,7 @@ class CutoffConflictTest {
         : new RecordList().add(toBytes(KEY), 2, toBytes("before"));
   }
 
+  /** Expected to fail: passes while this known issue exists. The value was acknowledged. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void marksASupersededValueThatOneVoterRejected(boolean hasWriterTime) {
@@ -434,7 +466,10 @@ class CutoffConflictTest {
     assertClosingIsUndecided();
   }
 
-  /** All homes reject the value, and the router infers its outcome from its own earlier write. */
+  /**
+   * Expected to fail: passes while this known issue exists. All homes reject the value, and then
+   * acknowledge its resend as SUPERSEDED.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void marksASupersededValueThatOvertookAHigherVersion(boolean hasWriterTime) {

@@ -77,6 +77,36 @@ class ExactKeyCountTest extends RawRecordFixture {
     assertCount(cluster.getNodes(), 3);
   }
 
+  /** Expected to fail: passes while this known issue exists. The right count is 3. */
+  @Test
+  void omitsAKeyIfEachHomeHasMissedAnotherOneOfEqualHashes() {
+    startCluster(3);
+    dropFrames(FrameType.GET_DIGESTS);
+    List<byte[]> keys = EqualHashTest.createCollisions(0, 3);
+    for (int index = 0; index < 3; index++) {
+      storeOnQuorum(index, createRecords(List.of(keys.get(index)), 1, "value"));
+    }
+
+    assertCount(cluster.getNodes(), 2);
+  }
+
+  /**
+   * Expected to fail: passes while this known issue exists. Status and metrics use these totals.
+   */
+  @Test
+  void gossipedTotalOmitsTheKeysThatTheCountingHomeHasMissed() {
+    startCluster(3);
+    dropFrames(FrameType.GET_DIGESTS);
+    saveRecords(createReadings("a", 10, 1));
+    storeOnQuorum(0, createReadings("b", 100, 1));
+
+    runForSeconds(10);
+
+    assertCount(cluster.getNodes(), 110);
+    assertThat(getNode(1).getNode().getMembership().getTotals().estimateRecordCount())
+        .isEqualTo(10);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void oneOutdatedHomeNeedsNoListing(int outdatedIndex) {
