@@ -15,7 +15,7 @@ The winner of a race, and a retry of the saved value, now get `SAVED` instead of
 If reads reach the third home but writes do not, the outcome is `TIMEOUT` instead of `CONFLICT`. No time was measured.
 
 **Tests.** `CutoffConflictTest.omitsAValueThatGotConflictWithoutTheFirstRejectingHome` bills the loser without the fix, with a lost and with a stopped home.
-The other cases block the writer's frames to C for good, so their setup now ends as `TIMEOUT`, with the same records on the homes. Their expected cut-offs are unchanged.
+The other cases block the writer's frames to one home for good. They now block its reads too, so their setup ends as `TIMEOUT`, with the same records on the homes. Their expected cut-offs are unchanged.
 
 ## What remains
 

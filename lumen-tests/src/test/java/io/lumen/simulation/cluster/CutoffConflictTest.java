@@ -49,7 +49,7 @@ class CutoffConflictTest {
    */
   private void overwriteRejectedValue() {
     assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
-    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.TIMEOUT);
+    script.timeOutSplitWrite(script.createRecord(KEY, 2, 0, "loser"), script.a, script.b);
     script.write(3, 2, "after");
     script.holds.release(repairRules);
   }
@@ -88,7 +88,7 @@ class CutoffConflictTest {
   void marksASavedValueThatOneHomeRejected() {
     writeOnlyTo(2, 1, "loser", script.c);
     assertThat(writeOnlyTo(2, 0, "saved", script.a, script.b)).isEqualTo(Outcome.SAVED);
-    assertThat(writeOnlyTo(2, 0, "saved", script.a, script.c)).isEqualTo(Outcome.SAVED);
+    script.timeOutSplitWrite(script.createRecord(KEY, 2, 0, "saved"), script.a, script.c);
 
     assertClosingIsUndecided();
   }
@@ -132,7 +132,7 @@ class CutoffConflictTest {
   @Test
   void marksARejectedValueThatASecondHomeGotAfterAHigherVersion() {
     assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
-    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.TIMEOUT);
+    script.timeOutSplitWrite(script.createRecord(KEY, 2, 0, "loser"), script.a, script.b);
     script.write(3, 2, "after");
     assertThat(writeOnlyTo(2, 0, "loser", script.c)).isEqualTo(Outcome.TIMEOUT);
 
@@ -307,7 +307,7 @@ class CutoffConflictTest {
   @Test
   void omitsALosingValueThatANewHomeHasCopied() {
     assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
-    assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.TIMEOUT);
+    script.timeOutSplitWrite(script.createRecord(KEY, 2, 0, "loser"), script.a, script.b);
     replaceSecondNode();
 
     closeAndExpect("early");

@@ -178,7 +178,19 @@ final class CutoffScript {
 
   /** Writes a record that reaches only {@code homes}, and returns once the others serve again. */
   Outcome writeOnlyTo(RecordList record, SimulatedNode... homes) {
+    return writeOnlyTo(cluster.addDirectClient(), record, homes);
+  }
+
+  /** The same, for homes that disagree on the value. No read resolves that, so the write times out. */
+  void timeOutSplitWrite(RecordList record, SimulatedNode... homes) {
     Gateway writer = cluster.addDirectClient();
+    for (FrameType type : List.of(FrameType.READ, FrameType.READ_RECORDS)) {
+      holds.hold(List.of(writer.getAddress()), cluster.getAddresses(), type);
+    }
+    assertThat(writeOnlyTo(writer, record, homes)).isEqualTo(Outcome.TIMEOUT);
+  }
+
+  private Outcome writeOnlyTo(Gateway writer, RecordList record, SimulatedNode... homes) {
     for (SimulatedNode node : cluster.getRunningNodes()) {
       if (!List.of(homes).contains(node)) {
         holds.hold(List.of(writer.getAddress()), List.of(node.getAddress()), FrameType.REPLICATE);

@@ -125,8 +125,7 @@ class CutoffTrapTest {
 
   private static void overwriteWinningValue(CutoffScript script) {
     saveValueOfTwoHomes(script);
-    assertThat(script.writeOnlyTo(script.createRecord(KEY, 2, 0, "loser"), script.a, script.b))
-        .isEqualTo(Outcome.TIMEOUT);
+    script.timeOutSplitWrite(script.createRecord(KEY, 2, 0, "loser"), script.a, script.b);
     script.write(3, 2, "after");
     closeAndExpect(script, "early");
   }
