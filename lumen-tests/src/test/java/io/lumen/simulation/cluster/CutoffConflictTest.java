@@ -146,6 +146,9 @@ class CutoffConflictTest {
     assertThat(writeOnlyTo(2, 1, "saved", script.b, script.c)).isEqualTo(Outcome.SAVED);
     script.c.getProcess().pause();
     assertThat(writeOnlyTo(2, 0, "loser", script.a, script.b)).isEqualTo(Outcome.CONFLICT);
+    // A read that still awaits C would resolve the tie.
+    script.c.getProcess().resetConnections();
+    script.runFor(100);
     script.c.getProcess().resume();
     script.write(3, 2, "after");
   }

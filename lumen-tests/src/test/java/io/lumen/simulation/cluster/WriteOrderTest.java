@@ -1,5 +1,6 @@
 package io.lumen.simulation.cluster;
 
+import io.lumen.network.Address;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -149,14 +150,20 @@ class WriteOrderTest extends RawRecordFixture {
     startCluster(3);
     client = isForwarded ? cluster.addForwardingClient() : cluster.addDirectClient();
     saveRecords(new RecordList().add(KEY, 0, VALUE));
-    List<FrameRule> rules =
-        cluster.getAddresses().stream()
-            .map(
-                it ->
-                    FrameRule.holdFrames(
-                        client.getAddress(), it, WriteOrderTest::startsAtSequence2))
-            .toList();
-    rules.forEach(cluster.getNetwork()::addRule);
+    // Only one attempt arrives, because sequence 5 of a hedge could overtake it.
+    FrameType type = isForwarded ? FrameType.WRITE : FrameType.REPLICATE;
+    List<FrameRule> rules = new ArrayList<>();
+    for (Address home : cluster.getAddresses()) {
+      rules.add(
+          FrameRule.holdFrames(
+              client.getAddress(), home, it -> startsAtSequence2(it) && it.type() == type));
+      cluster.getNetwork().addRule(rules.getLast());
+      cluster
+          .getNetwork()
+          .addRule(
+              FrameRule.dropFrames(
+                  client.getAddress(), home, it -> startsAtSequence2(it) && it.type() != type));
+    }
     CompletableFuture<Outcome[]> outcomes =
         startWrite(new RecordList().add(KEY, 1, VALUE).add(KEY, 2, VALUE).add(KEY, 5, VALUE));
     assertWithinSeconds(1, () -> rules.stream().anyMatch(FrameRule::hasMatched));
@@ -164,7 +171,10 @@ class WriteOrderTest extends RawRecordFixture {
     RecordList otherRecords = new RecordList().add(KEY, 2, new byte[] {1}).add(KEY, 3, VALUE);
     assertThat(cluster.join(startWrite(getNode(0).getGateway(), otherRecords)))
         .containsOnly(Outcome.SAVED);
-    rules.forEach(cluster.getNetwork()::removeRule);
+    rules.stream()
+        .filter(FrameRule::hasMatched)
+        .limit(isForwarded ? 1 : rules.size())
+        .forEach(cluster.getNetwork()::removeRule);
 
     assertThat(cluster.join(outcomes))
         .containsExactly(Outcome.SAVED, Outcome.SUPERSEDED, Outcome.SAVED);
