@@ -181,7 +181,9 @@ final class CutoffScript {
     return writeOnlyTo(cluster.addDirectClient(), record, homes);
   }
 
-  /** The same, for homes that disagree on the value. No read resolves that, so the write times out. */
+  /**
+   * The same, for homes that disagree on the value. No read resolves that, so the write times out.
+   */
   void timeOutSplitWrite(RecordList record, SimulatedNode... homes) {
     Gateway writer = cluster.addDirectClient();
     for (FrameType type : List.of(FrameType.READ, FrameType.READ_RECORDS)) {

@@ -115,8 +115,23 @@ class RepeatedSequenceTest extends RawRecordFixture {
     storeRecords(getNode(0), expected);
     storeRecords(getNode(1), expected);
     runForSeconds(2);
+    // Its vote comes last, because a split quorum can start a read that replaces its value.
+    Gateway reader = client;
+    client = cluster.addDirectClient();
+    runForSeconds(1);
+    List<FrameRule> copyRules = new FrameHolds(cluster).holdInbound(outdated, FrameType.REPLICATE);
+    copyRules.add(
+        cluster
+            .getNetwork()
+            .addRule(
+                FrameRule.holdFrames(
+                    client.getAddress(),
+                    outdated.getAddress(),
+                    it -> it.type() == FrameType.REPLICATE || it.type() == FrameType.WRITE)));
     assertThat(writeRecords(createRecords(keys, SEQUENCE, "second")))
         .containsOnly(Outcome.CONFLICT);
+    copyRules.forEach(cluster.getNetwork()::removeRule);
+    client = reader;
     runForSeconds(1);
     assertThat(inspectRecord(outdated, keys.getFirst()).getValue(0))
         .asString()
