@@ -21,3 +21,5 @@ Status: fixed.
 **Not covered.** A `recover` on both sides of a partition lets each close the cut-off, as it lets each take writes.
 
 **Tests.** Both `CutoffRecoveryTest.openCutoffFailsOnlyThePartitionsThatLostTwoHomes` and `stalledClosingKeepsTheResultsThatPrecedeTheForcedEpoch` fail without the fix. The second also fails if any attempt may be replaced.
+
+**On processes.** With four of six disks erased, 1,000 of 2,000 keys had their reading in the cut-off, and the others gave an error. Without the fix, none had. Each ran once.

@@ -47,3 +47,15 @@ partitions until the verdict. *The VM generation ID:* it could shorten the windo
 
 **Partly undone.** The catch-up after a measured pause or an expired lease [stopped all requests in ordinary faults](pause-beside-broken-link-stops-all-requests.md). Only a wall-clock step ends the catch-up now,
 so what remains holds whatever B has experienced: `OpenBugsTest.homeThatWasIsolatedFormsAnOldQuorumWithASnapshot`. That case is a choice of availability, and the proof above does not cover it.
+
+## A second attempt at the isolated home
+
+A catch-up can now [pass a broken link](restart-at-blocked-address-does-not-vote.md), which was why it had been undone. So an expired lease discarded the catch-up again: `lumen-experiments/patches/catch-up-after-lease-expiry.patch`.
+
+| Test | With the patch |
+|---|---|
+| `OpenBugsTest.homeThatWasIsolatedFormsAnOldQuorumWithASnapshot` | No stale read in seeds 1 to 10 |
+| `LongPauseTest.nodesVoteAfterTheirLeasesExpireBesideABrokenLink` | Passes |
+| `LongPauseTest.nodeVotesAfterItsLeaseExpiresBesideAHomeThatReceivesNothing` (new) | The node does not vote in 60 s, and by the code never. |
+
+**Not kept.** A partition that heals in only one direction would leave two healthy homes unavailable, with no restart and no snapshot. And the same snapshot beside an isolation shorter than the lease would still be read.

@@ -30,3 +30,6 @@ with every acknowledged write, and takes a new one when the link returns.
 **Tests.** In `UnreachableWitnessTest`, these fail without the fix: `nodeVotesAfterAMoveToAnAddressThatCannotReachTheWitness`, `nodeVotesAfterAClockStepBesideABrokenLink`, `bothEndsOfTheLinkVoteAfterTheyRestart`
 and `rolledBackNodeVotesOnlyWithTheRecordsOfTheWitness`. The last violates P9 without the second pull, and `lostVoteCompletesNoQuorumOnceTheRolledBackNodeVotes` fails without the 10 s.
 Two of them replace tests that required the endless wait. The rolled-back node must still wait for 60 s while the third home cannot pull.
+
+**On processes.** a0's files were rolled back past 2,000 writes that b0 had missed, and its link to c0 was dropped. It was ready 12.5 s after its start, or 12.2 s with b0 on 0.4.0, and returned every write once c0 was killed.
+Without the fix it was not ready after 60 s. Each ran once.

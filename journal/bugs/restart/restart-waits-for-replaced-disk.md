@@ -14,3 +14,5 @@ the member's address gives a `DOWN` verdict at once, so this is no weaker. No fo
 **What still waits 15 s.** A replacement at another address, and a ring that is younger than the 2 s after which addresses are stored. The ring change still awaits the verdict.
 
 **Test.** `UnreachableWitnessTest.restartOfAllNodesDoesNotWaitForAReplacedDisk` fails without the fix; its second case requires the wait at another address.
+
+**On processes.** The first read succeeded 6.9 s after the start of three nodes on busy CPUs, against 16.6 s without the fix. Each ran once.

@@ -23,3 +23,5 @@ The same holds for a day, and for the limit on a writer's time: to accept it in 
 
 **Tests.** Four cases of `WriterTimeTest.restartsInTurnBesideADeadHomeKeepTheMedianClock` and `restartOfBothHomesBesideADeadOneKeepsTheLagOfAClock` fail without the fix. `OpenClockBugsTest` shows the remainder.
 The tests of `WriterTimeTest` that need a node with only one other clock now restart both homes; their assertions are unchanged.
+
+**On processes.** After a restart with a clock 2 days behind, a write with a time was `SAVED`, against `TIMEOUT` without the fix. Each ran once.

@@ -57,6 +57,7 @@ final class ReplacementChecker {
   private final List<SimulatedNode> others;
 
   private boolean isFailing;
+  private long toggleNanos;
   private long nextToggleNanos;
   private long nextRestartNanos;
   private long excusedNanos;
@@ -126,6 +127,7 @@ final class ReplacementChecker {
   private void runStep() {
     if (getNanos() >= nextToggleNanos && (hasWakeUps || !isFailing)) {
       isFailing = !isFailing;
+      toggleNanos = getNanos();
       cluster.trace("%s: failure=%s, isFailing=%s", subject, failure, isFailing);
       if (isFailing) {
         beginFailure();
@@ -151,9 +153,10 @@ final class ReplacementChecker {
     cluster.getSimulation().runFor(STEP_NANOS);
   }
 
-  /** A restarted co-replica does not vote beside a silent home that is not DOWN: an open bug. */
+  /** A restarted co-replica waits for an unreachable home that has just voted: an open bug. */
   private boolean canRestart(SimulatedNode node) {
     return (failure != Failure.NO_OTHER_RACK && failure != Failure.NO_PACKETS_TO_OTHER_RACKS)
+        || getNanos() - toggleNanos > SECONDS.toNanos(15)
         || isInSubjectRack(node)
         || cluster.getRings().getLatest().findCoReplicas(subject.getDiskId()).stream()
             .noneMatch(it -> it.diskId() == node.getDiskId());

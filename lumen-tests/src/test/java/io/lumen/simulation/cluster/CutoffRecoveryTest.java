@@ -118,7 +118,7 @@ class CutoffRecoveryTest {
     assertSurvivorsKeysAreUnchanged();
   }
 
-  /** Its partitions have moved to another node, and it joins with other ones. */
+  /** Its rack has grown, so it does not get all its partitions back. */
   @Test
   void evictedDirectoryContributesItsClosedCutoff() {
     script.closeCutoff();
@@ -129,6 +129,9 @@ class CutoffRecoveryTest {
     evicted.kill();
     script.runFor(290_000);
     script.runUntil(() -> cluster.getRings().getLatest().isEvicted(evicted.getName()));
+    SimulatedNode joiner = cluster.addNode(member.rack());
+    joiner.start();
+    script.runUntil(joiner::isVoting);
     SimulatedNode survivor =
         ring.getMembers().stream()
             .filter(it -> !it.rack().equals(member.rack()))

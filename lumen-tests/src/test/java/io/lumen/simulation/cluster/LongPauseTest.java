@@ -50,6 +50,21 @@ class LongPauseTest extends RecoveryFixture {
     assertWriteIsSaved();
   }
 
+  /** A catch-up would wait for node 2, whose heartbeats arrive, and which has voted meanwhile. */
+  @Test
+  void nodeVotesAfterItsLeaseExpiresBesideAHomeThatReceivesNothing() {
+    startCluster(3);
+    client = getNode(0).getGateway();
+    isolateNodes(List.of(getNode(1)));
+    runForSeconds(25);
+    assertWriteIsSaved();
+
+    cluster.getNetwork().heal();
+    cluster.getNetwork().partitionOneWay(cluster.getAddresses(), List.of(getNode(2).getAddress()));
+
+    assertWithinSeconds(60, getNode(1)::isVoting);
+  }
+
   private void startClusterWithBrokenLink() {
     startCluster(3);
     client = getNode(2).getGateway();
