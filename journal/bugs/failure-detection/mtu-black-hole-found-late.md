@@ -8,5 +8,6 @@ Status: fixed.
 When its peers had an fsync of 400 ms for 2 s in every 9, it took 29 and 30 s, and the problem was `SLOW_NETWORK`.
 
 **Fix.** Such a round neither counts nor resets. Only an answer, a `DOWN` verdict or a new run of the peer resets the count.
+Beside those lagging peers, the node now reported `LARGE_PACKETS_DROPPED` after 20 s, twice; otherwise after 16 s.
 
 **Test.** `EvictionTest.briefPausesOfThePeersDoNotHideBlockedTcp`.

@@ -14,4 +14,4 @@ An eviction that did need a marker still ends the rollback, because the earlier 
 
 **Cost.** The first marker of such a change waits a few seconds longer.
 
-**Tests.** Both of `RollbackTest`.
+**Tests.** Both of `RollbackTest`. The tester's script, adapted to begin at 0.4.0 and level 4, exits with 1 before the fix and 0 after it.

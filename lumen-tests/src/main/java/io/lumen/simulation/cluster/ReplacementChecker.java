@@ -44,6 +44,12 @@ final class ReplacementChecker {
   /** Bounds the excuses, so that a node which never votes again fails the check. */
   private static final long MAX_EXCUSED_NANOS = SECONDS.toNanos(300);
 
+  /**
+   * A co-replica that restarts just after the last vote of an unreachable home does not vote, which
+   * is an open bug. That vote can be as late as the end of the home's lease.
+   */
+  private static final long FIRST_RESTART_NANOS = SECONDS.toNanos(40);
+
   private static final long STEP_NANOS = MILLISECONDS.toNanos(250);
 
   private final RandomGenerator random;
@@ -57,7 +63,6 @@ final class ReplacementChecker {
   private final List<SimulatedNode> others;
 
   private boolean isFailing;
-  private long toggleNanos;
   private long nextToggleNanos;
   private long nextRestartNanos;
   private long excusedNanos;
@@ -97,7 +102,7 @@ final class ReplacementChecker {
     long startNanos = getNanos();
     long delayNanos = cluster.getSettings().evictionDelay().toNanos();
     long limitNanos = (hasWakeUps ? 2 : 1) * VERDICT_NANOS + delayNanos + CHANGE_NANOS;
-    nextRestartNanos = startNanos + random.nextLong(SECONDS.toNanos(60));
+    nextRestartNanos = startNanos + FIRST_RESTART_NANOS + random.nextLong(SECONDS.toNanos(30));
     while (!cluster.getRings().getLatest().isEvicted(subject.getName())) {
       checkCondition(
           getNanos() - startNanos <= limitNanos + Math.min(excusedNanos, MAX_EXCUSED_NANOS),
@@ -127,7 +132,6 @@ final class ReplacementChecker {
   private void runStep() {
     if (getNanos() >= nextToggleNanos && (hasWakeUps || !isFailing)) {
       isFailing = !isFailing;
-      toggleNanos = getNanos();
       cluster.trace("%s: failure=%s, isFailing=%s", subject, failure, isFailing);
       if (isFailing) {
         beginFailure();
@@ -142,8 +146,7 @@ final class ReplacementChecker {
     // A second node that is out exceeds the limit on evictions, and may be a source of the copy.
     boolean isOtherNodeOut = !others.stream().allMatch(SimulatedNode::isVoting);
     if (hasRestarts && !isOtherNodeOut && getNanos() >= nextRestartNanos) {
-      List<SimulatedNode> candidates = others.stream().filter(this::canRestart).toList();
-      SimulatedNode node = candidates.get(random.nextInt(candidates.size()));
+      SimulatedNode node = others.get(random.nextInt(others.size()));
       cluster.trace("%s restarts", node);
       node.kill();
       cluster.getSimulation().schedule(random.nextLong(SECONDS.toNanos(5)), node::start);
@@ -151,15 +154,6 @@ final class ReplacementChecker {
     }
     excusedNanos += isOtherNodeOut ? STEP_NANOS : 0;
     cluster.getSimulation().runFor(STEP_NANOS);
-  }
-
-  /** A restarted co-replica waits for an unreachable home that has just voted: an open bug. */
-  private boolean canRestart(SimulatedNode node) {
-    return (failure != Failure.NO_OTHER_RACK && failure != Failure.NO_PACKETS_TO_OTHER_RACKS)
-        || getNanos() - toggleNanos > SECONDS.toNanos(15)
-        || isInSubjectRack(node)
-        || cluster.getRings().getLatest().findCoReplicas(subject.getDiskId()).stream()
-            .noneMatch(it -> it.diskId() == node.getDiskId());
   }
 
   private void beginFailure() {

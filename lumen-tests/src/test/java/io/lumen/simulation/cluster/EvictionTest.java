@@ -96,6 +96,18 @@ class EvictionTest extends RawRecordFixture {
     assertThat(isEvictedWithin(DELAY_SECONDS + 200, getNode(8))).isTrue();
   }
 
+  /** An expected failure: that the home stays is a known issue of the manual. */
+  @Test
+  void homeWithAFullDiskIsNotEvicted() {
+    startCluster(1, 6, SETTINGS);
+    SimulatedNode subject = getNode(5);
+    subject.getDisk().setFull(true);
+    addMeters(1000);
+    assertWithinSeconds(10, () -> listProblems(subject).contains(Problem.DISK_FULL));
+
+    assertThat(isEvictedWithin(2 * DELAY_SECONDS, subject)).isFalse();
+  }
+
   /** 42 nodes permit two to be out, and 9 nodes one. */
   @ParameterizedTest
   @CsvSource({"42,20,17", "9,5,8"})
