@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** [The guard](time-format-backfill-blocks-meter.md) took every sequence from 10^12 on for Unix milliseconds, although the stored time contradicted that.
 
-**Fix.** Such a sequence must also be within a day of the writer's time, or else within 366 days of the arrival. A record of release 0.1.0 has neither, so the row's time stands in.
+**Fix.** Such a sequence must also be within a day of the writer's time, or else within ten years of the row's. A year around the arrival was tried first, and refused a backfill of old readings (`BackupIT`).
 
-**Cost.** A key whose latest reading arrived over a year late, without a time, is a conflict. A counter that equals a recent time in milliseconds still passes for one.
+**Cost.** A gap of over ten years is a conflict. Without a writer's time, a counter that equals a time of the last ten years still passes for one.
 
 **Test.** Three cases of `ImportTimeTest.timeAsSequenceNeitherReplacesALaterReadingNorBlocksACounter` fail without the fix.

@@ -20,8 +20,8 @@ record StoredVersion(
   /** A sequence may be a local time. */
   private static final long MAX_WRITER_TIME_DISTANCE_SECONDS = TimeUnit.DAYS.toSeconds(1);
 
-  /** A reading may arrive in a backfill, and be deleted long after it was taken. */
-  private static final long MAX_ARRIVAL_DISTANCE_SECONDS = TimeUnit.DAYS.toSeconds(366);
+  /** The longest gap in a meter's history. An arrival says less, because it may be a backfill's. */
+  private static final long MAX_ROW_DISTANCE_SECONDS = TimeUnit.DAYS.toSeconds(3653);
 
   /**
    * Returns whether {@code row}, whose sequence is its time, would replace a later reading, or
@@ -40,18 +40,15 @@ record StoredVersion(
   }
 
   /**
-   * Returns whether the sequence, as Unix milliseconds, fits the stored time, or else the row's.
+   * Returns whether the sequence, as Unix milliseconds, fits the writer's time, or else the row's.
    */
   private boolean hasTimeSequence(BackupRecord row) {
     long sequenceTime = convertSequence(version.sequence());
-    long maxDistanceSeconds =
-        hasWriterTime && !version.isDeleted()
-            ? MAX_WRITER_TIME_DISTANCE_SECONDS
-            : MAX_ARRIVAL_DISTANCE_SECONDS;
-    return sequenceTime == time
-        || (version.sequence() >= MIN_TIME_SEQUENCE
-            && Math.abs(sequenceTime - (time == 0 ? row.receiveTime() : time))
-                <= maxDistanceSeconds);
+    boolean isPlausible =
+        (hasWriterTime && !version.isDeleted())
+            ? Math.abs(sequenceTime - time) <= MAX_WRITER_TIME_DISTANCE_SECONDS
+            : Math.abs(sequenceTime - row.receiveTime()) <= MAX_ROW_DISTANCE_SECONDS;
+    return sequenceTime == time || (version.sequence() >= MIN_TIME_SEQUENCE && isPlausible);
   }
 
   /** An arrival includes the ingest lag, which a sequence does not. */
