@@ -248,7 +248,7 @@ public final class Records {
     long hash = isTombstone(buffer, offset) ? 1 : getValueHash(buffer, offset);
     hash = (hash ^ hash >>> 32) * FINGERPRINT_MULTIPLIER + getGeneration(buffer, offset);
     hash = (hash ^ hash >>> 32) * FINGERPRINT_MULTIPLIER + getSequence(buffer, offset);
-    return (int) ((hash ^ hash >>> 32) * FINGERPRINT_MULTIPLIER >>> 32) | 1;
+    return (int) (((hash ^ hash >>> 32) * FINGERPRINT_MULTIPLIER) >>> 32) | 1;
   }
 
   /** Returns what {@link #getValueHash} returns for a record with this value. */
