@@ -29,6 +29,6 @@ Counting one old record as proof of missed writes, to speed up the pass: a recor
 **On processes**, once each, on a busy machine: `periodic-stalls-stop-repair` converged in 40 s, and `repair-starves-under-short-pauses` in 197 s, which is the time that 0.4.0 needed without pauses.
 
 **What remains.**
-- A pass over sparse differences still takes about 200 s at one fleet node's size; the goal is 120 s. Each step waits for the minimum byte rate and then for the scan rate, so the two delays add up.
+- A pass over sparse differences took about 200 s at one fleet node's size, which is [fixed separately](sparse-misses-converge-slowly.md).
 - A continued pull covers no delete, so the erasure of a missed delete still needs one pull between two failures of its link.
 - Under rotating pauses, pulls now run where they were cancelled. That CPU is the price of the promise.

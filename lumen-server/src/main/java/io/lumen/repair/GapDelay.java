@@ -23,6 +23,11 @@ final class GapDelay {
   private static final double REPLACED_FRACTION = 1.15;
 
   private boolean isGapRecent;
+  private boolean hasUnrepairedGap;
+
+  /** Whether the running round began after the latest gap, and has omitted no replica set. */
+  private boolean isRoundCovering;
+
   private long gapNanos;
   private long gapLiveBytes;
   private long updateNanos;
@@ -32,12 +37,28 @@ final class GapDelay {
   void onGap(long nowNanos, long liveBytes) {
     addElapsedTime(nowNanos);
     isGapRecent = true;
+    hasUnrepairedGap = true;
+    isRoundCovering = false;
     gapNanos = nowNanos;
     gapLiveBytes = liveBytes;
   }
 
+  void onRoundStarted() {
+    isRoundCovering = true;
+  }
+
+  void onPullOmitted() {
+    isRoundCovering = false;
+  }
+
   void onRoundCompleted() {
     roundDelayNanos = 0;
+    hasUnrepairedGap &= !isRoundCovering;
+  }
+
+  /** Returns whether no whole round has followed the latest gap. */
+  boolean hasUnrepairedGap() {
+    return hasUnrepairedGap;
   }
 
   /** Ends the delay if it is due. {@code recordBytes} is the size of the stored records. */

@@ -34,6 +34,23 @@ class GapDelayTest {
     assertThat(countPostponedSeconds(50, true)).isEqualTo(60);
   }
 
+  @Test
+  void gapIsRepairedOnlyByAWholeRoundThatBeganAfterIt() {
+    delay.onRoundStarted();
+    delay.onGap(nowNanos, liveBytes);
+    delay.onRoundCompleted();
+    assertThat(delay.hasUnrepairedGap()).isTrue();
+
+    delay.onRoundStarted();
+    delay.onPullOmitted();
+    delay.onRoundCompleted();
+    assertThat(delay.hasUnrepairedGap()).isTrue();
+
+    delay.onRoundStarted();
+    delay.onRoundCompleted();
+    assertThat(delay.hasUnrepairedGap()).isFalse();
+  }
+
   private int countPostponedSeconds(int liveRate, boolean hasPermanentGaps) {
     int postponedSeconds = 0;
     for (int second = 0; second < 600; second++) {

@@ -104,6 +104,33 @@ class InterruptedRepairTest extends RawRecordFixture {
         });
   }
 
+  /** Live writes of 8 MB/s allow 12,000 records a second. A routine round scans at most 4,000. */
+  @Test
+  void scansAtTheMinimumRateOfTheBudgetAfterAGap() {
+    getNode(2).getProcess().pause();
+    cluster.getSimulation().runFor(MILLISECONDS.toNanos(1500));
+    getNode(2).getProcess().resume();
+
+    long maxScannedCount = 0;
+    for (int second = 0; second < 20 && maxScannedCount <= 8_000; second++) {
+      long startCount = getNode(2).getContext().statistics.repairRecordsScanned;
+      for (int index = 0; index < 125; index++) {
+        var records = new RecordList().add(missedKey, 125L * second + index, new byte[64_000]);
+        client
+            .thread()
+            .execute(
+                () -> {
+                  var _ = client.router().write(records);
+                });
+        cluster.getSimulation().runFor(MILLISECONDS.toNanos(8));
+      }
+      long scannedCount = getNode(2).getContext().statistics.repairRecordsScanned - startCount;
+      maxScannedCount = Math.max(maxScannedCount, scannedCount);
+    }
+
+    assertThat(maxScannedCount).isGreaterThan(8_000);
+  }
+
   /** Calls {@code interruption} with each second, beside reads that keep the home from idling. */
   private void assertConvergence(IntConsumer interruption) {
     var missed = new RecordList().add(missedKey, 1, new byte[1]);
