@@ -12,6 +12,14 @@ Such a record now [waits](early-record-withholds-others.md), if the clock will a
 **Still open.** A record that is further ahead is a dead letter, and a replay after its time stores it. By then it equals, byte for byte, a valid record that was produced later,
 so only a stored list of rejections could tell them apart. Waiting without limit was rejected: one timestamp of 2090 would stop its partition's offset for good, and a wrong generation would always be stored.
 
+**No sink can keep such a record out of Lumen.** Let a producer append it at time T with the timestamp T + 3 h, while the task is stopped, or before a rewind, which deletes all of the sink's state.
+Let another append the same bytes at T + 3 h, when they are valid. Kafka stores no time of the append beside a producer's timestamp, so a task that reads at T + 3 h gets the same answers, and must store the second.
+
+That proof does not cover a replay after a crash or a rebalance, of a record that this connector has rejected. Two designs for it were rejected by reading, and not built:
+
+- The offset's metadata lists the rejection, and the dead letter waits for that commit. A task that may not commit could then never drain its buffer, and a rewind would still store the record.
+- The task refuses a topic whose `message.timestamp.after.max.ms` exceeds 90 minutes. That is every topic with the defaults of Kafka 3, and records from before a change of the setting would remain.
+
 **Cost.** A generation over a day after its record's timestamp, or a time over 30 minutes after it, is now a dead letter even if the clock has passed it. A time less far ahead is now stored late, instead of rejected. A waiting record delays its partition's offset.
 
 **Tests.** `ReadingConverterTest.limitsTheGenerationAndTheTimeByTheRecordsTimestamp`, `SinkPipelineTest.recordThatIsValidByItsTimestampWaitsForTheClockAndDelaysNoOther`, and `SinkDeliveryModelTest`:

@@ -13,6 +13,14 @@ A first version named the current leader's epoch. Kafka removes an empty epoch, 
 **Cost.** A log that diverges exactly at its start is reported without a loss. So, once, can be an offset of 0.4.0 that has only filtered records since an election, if its last delivered record has expired
 ([upgrade-reports-aborted-as-lost](upgrade-reports-aborted-as-lost.md)).
 
-**Limits.** A new log that starts exactly at the committed offset gives the same answers as a clean election followed by expiry. If it starts above, the reported range omits the reused offsets; the model test found that, and the message now says so.
+**Limits.** If the new log starts above the committed offset, the reported range omits the reused offsets; the model test found that, and the message now says so.
+If it starts exactly there, no sink can know of a loss. Take a stopped task with the offset 150 in epoch 1, and two histories:
+
+1. A clean election starts epoch 2 at offset 150. All records below 150 expire. Nothing is lost.
+2. An unclean election truncates the log to 120. Epoch 2 gets 30 readings, and all records below 150 expire.
+
+Kafka truncates its epoch cache to the log's start, so in both the broker has no record below 150, and only the entry "epoch 2 from 150". The committed metadata is equal too.
+A task must therefore fail in both or in neither. The first is what every broker restart does to an idle partition, so it fails in neither.
+`SinkRebalanceTest.expiryUpToTheCommittedOffsetHidesAnUncleanElection` runs both histories.
 
 **Tests.** `SinkRebalanceTest.expiryOfTheRecordsOfAnUncleanElectionFailsTheTask`, `expiryAfterALostEpochOfOnlyFilteredRecordsFailsTheTask`, `expiryOfFilteredRecordsAfterCleanElectionsIsNoLoss`, `SinkDeliveryModelTest.skipsNoRecordAfterUncleanElections`.

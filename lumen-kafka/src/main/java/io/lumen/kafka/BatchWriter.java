@@ -303,11 +303,13 @@ final class BatchWriter {
       isRefusedForRoom &= outcome != Outcome.UNAVAILABLE;
     }
     if (failedRecords.size() < outcomes.size()) {
-      batch.reportProgress();
+      batch.reportProgress(startNanos);
     }
     batch.retainRecords(failedRecords);
+    boolean isSetResponsive = batch.checkSetResponsive(startNanos);
     boolean isPromptRefusal =
-        nowNanos - startNanos < MAX_REFUSAL_NANOS && !outcomes.contains(Outcome.TIMEOUT);
+        nowNanos - startNanos < MAX_REFUSAL_NANOS
+            && (isSetResponsive || !outcomes.contains(Outcome.TIMEOUT));
     batch.countFailure(isPromptRefusal, failedOutcomes);
     // An attempt from before the end of a stall is repeated: its records would miss the replay.
     if (!batch.isFinished()

@@ -23,17 +23,27 @@ final class PendingBatch {
   /** Lumen's partition of one record, which identifies the replica set in any ring. */
   private final int ringPartition;
 
+  /** Whether a task that must fail waits for this batch without a time limit. */
+  private final boolean isRequired;
+
   private List<PendingRecord> records;
   private long heapBytes;
   private boolean isStalled;
   private long backoffNanos;
   private long retryNanos;
   private int promptRefusalCount;
+  private long firstAttemptNanos;
 
   /** The outcome of each record in the last attempt, if at least two attempts have failed. */
   private List<Outcome> lastOutcomes = List.of();
 
-  PendingBatch(PartitionBacklog backlog, SinkBuffer buffer, List<PendingRecord> records) {
+  PendingBatch(
+      PartitionBacklog backlog,
+      SinkBuffer buffer,
+      List<PendingRecord> records,
+      boolean isRequired) {
+    this.isRequired = isRequired;
+    buffer.addRequiredBatchCount(isRequired ? 1 : 0);
     this.backlog = backlog;
     this.buffer = buffer;
     this.records = records;
@@ -52,7 +62,7 @@ final class PendingBatch {
 
   /** Returns a new batch of the same topic partition. */
   PendingBatch createSibling(List<PendingRecord> siblingRecords) {
-    return new PendingBatch(backlog, buffer, siblingRecords);
+    return new PendingBatch(backlog, buffer, siblingRecords, isRequired);
   }
 
   boolean isFinished() {
@@ -79,6 +89,9 @@ final class PendingBatch {
     }
     if (isBlocked() && remainingRecords.isEmpty()) {
       buffer.removeBlockedBatch(this);
+    }
+    if (isRequired && !isFinished() && remainingRecords.isEmpty()) {
+      buffer.addRequiredBatchCount(-1);
     }
     heapBytes = newHeapBytes;
     records = remainingRecords;
@@ -110,8 +123,20 @@ final class PendingBatch {
     return false;
   }
 
+  /**
+   * Call it once for each attempt. Returns whether the replica set has finished a record that was
+   * sent with or after this batch's first attempt, so that a prompt TIMEOUT is no sign of a stall.
+   */
+  boolean checkSetResponsive(long startNanos) {
+    if (backoffNanos == 0) {
+      firstAttemptNanos = startNanos;
+    }
+    return buffer.hasAcknowledgedSince(ringPartition, firstAttemptNanos);
+  }
+
   /** Call it before {@link #retainRecords} if an attempt has finished any record. */
-  void reportProgress() {
+  void reportProgress(long startNanos) {
+    buffer.recordAcknowledgement(ringPartition, startNanos);
     if (isBlocked()) {
       buffer.markAccepting(ringPartition);
     }

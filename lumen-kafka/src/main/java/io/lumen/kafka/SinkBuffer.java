@@ -3,7 +3,9 @@ package io.lumen.kafka;
 import io.lumen.client.LumenClient;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -27,11 +29,18 @@ final class SinkBuffer {
   private final BitSet fullSets = new BitSet();
   private final BitSet recoveredSets = new BitSet();
   private final BitSet acceptingSets = new BitSet();
+
+  /** For each replica set, the start of the latest attempt that had an acknowledged record. */
+  private final Map<Integer, Long> acknowledgedAttemptNanosBySet = new HashMap<>();
+
   private int[] setIndexes = new int[LumenClient.PARTITION_COUNT];
   private long[] stalledBytesBySet = new long[1];
   private long[] blockedCountBySet = new long[1];
   private long stalledBytes;
   private long windowBytes;
+
+  /** The unfinished batches whose records were delivered before the task had to fail. */
+  private int requiredBatchCount;
 
   SinkBuffer(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -49,6 +58,7 @@ final class SinkBuffer {
       stalledBytesBySet[setIndexes[partition]] += stalledBytesByPartition[partition];
     }
     fullSets.clear();
+    acknowledgedAttemptNanosBySet.clear();
   }
 
   int findSetIndex(byte[] key) {
@@ -104,6 +114,27 @@ final class SinkBuffer {
 
   boolean hasBlockedBatches() {
     return !blockedBatches.isEmpty();
+  }
+
+  void addRequiredBatchCount(int batchCount) {
+    requiredBatchCount += batchCount;
+  }
+
+  boolean hasRequiredBatches() {
+    return requiredBatchCount > 0;
+  }
+
+  /** Notes an acknowledged record of the attempt that began at {@code startNanos}. */
+  void recordAcknowledgement(int ringPartition, long startNanos) {
+    if (!hasAcknowledgedSince(ringPartition, startNanos)) {
+      acknowledgedAttemptNanosBySet.put(setIndexes[ringPartition], startNanos);
+    }
+  }
+
+  /** Returns whether the replica set has acknowledged a record sent at or after {@code nanos}. */
+  boolean hasAcknowledgedSince(int ringPartition, long nanos) {
+    Long attemptNanos = acknowledgedAttemptNanosBySet.get(setIndexes[ringPartition]);
+    return attemptNanos != null && attemptNanos - nanos >= 0;
   }
 
   /** Notes that a stall of the replica set has ended. */

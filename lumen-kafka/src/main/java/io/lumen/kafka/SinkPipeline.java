@@ -39,6 +39,9 @@ final class SinkPipeline {
 
   private static final long RING_REFRESH_INTERVAL_NANOS = SECONDS.toNanos(5);
 
+  /** Allows a batch at the maximum backoff two attempts that each reach the client's timeout. */
+  private static final long DRAIN_TIMEOUT_NANOS = SECONDS.toNanos(15);
+
   private final SinkTaskContext context;
   private final ConsumerState consumer;
   private final BooleanSupplier hasConversionFailed;
@@ -53,6 +56,9 @@ final class SinkPipeline {
   private final CompactedTopics compactedTopics;
   private final AssignedPartitions partitions;
   private long nextRingRefreshNanos;
+
+  /** When a task that must fail had finished its required batches; null until then. */
+  private @Nullable Long drainStartNanos;
 
   /** Whether all topic partitions are paused, as they are until each has a start offset. */
   private boolean isPaused = true;
@@ -127,10 +133,24 @@ final class SinkPipeline {
     }
     deadLetters.checkReports();
     prepareNextPoll();
-    // The buffer may have the last copy of expired or compacted records.
-    if (mustFailTask() && buffer.getUsedBytes() == 0) {
+    if (mustFailTask() && isDrained()) {
       throw requireNonNullElseGet(compactedTopics.findFailure(), expiredRecords::createFailure);
     }
+  }
+
+  /**
+   * Returns whether a task that must fail may do so now. The buffer may have the last copy of
+   * expired or compacted records, so the required batches are stored first. The later ones get only
+   * {@link #DRAIN_TIMEOUT_NANOS}: a task that had failed at once would not have read them.
+   */
+  private boolean isDrained() {
+    if (buffer.hasRequiredBatches()) {
+      return false;
+    }
+    if (drainStartNanos == null) {
+      drainStartNanos = clock.getAsLong();
+    }
+    return buffer.getUsedBytes() == 0 || clock.getAsLong() - drainStartNanos >= DRAIN_TIMEOUT_NANOS;
   }
 
   private boolean mustFailTask() {
@@ -189,7 +209,7 @@ final class SinkPipeline {
       collectRecord(record, backlog.getCursor(), recordsBySet);
     }
     for (List<PendingRecord> setRecords : recordsBySet.values()) {
-      writer.sendBatch(new PendingBatch(backlog, buffer, setRecords));
+      writer.sendBatch(new PendingBatch(backlog, buffer, setRecords, !mustFailTask()));
     }
   }
 
@@ -250,7 +270,7 @@ final class SinkPipeline {
     // A task that must fail drains its buffer. Blocked batches can delay that without limit.
     boolean mustPause =
         !isStarted
-            || (mustFailTask() && !buffer.hasBlockedBatches())
+            || (mustFailTask() && !(buffer.hasRequiredBatches() && buffer.hasBlockedBatches()))
             || buffer.getFullSets().cardinality() == buffer.getSetCount();
     // A partition that Connect assigned without a call of the task can have either pause state.
     if (mustPause != isPaused || partitions.hasPendingSeeks()) {

@@ -68,6 +68,7 @@ class SinkIsolationTest {
   private SinkPipeline pipeline;
   private Health[] healthBySet;
   private Outcome refusalOutcome = Outcome.OVERLOADED;
+  private int newKeyTenths = 1;
 
   /** The offsets that are acknowledged or in the dead letter queue. */
   private BitSet finishedOffsets;
@@ -272,20 +273,37 @@ class SinkIsolationTest {
     assertThat(findFirstUnfinishedOffset(offset -> offset >= 25)).isEqualTo(endOffset);
   }
 
-  /** An open bug: this test fails once the task fails before the refusals end. */
   @Test
-  void taskOnACompactedTopicKeepsRunningWhileEveryNewRecordIsRefusedAtFirst() {
+  void taskOnACompactedTopicFailsAlthoughEveryNewRecordIsRefusedAtFirst() {
     Arrays.fill(healthBySet, Health.BEHIND_WRITER);
     runPolls(500, POLL_RECORDS / 10);
     catalog.isCompacted = true;
 
-    runPolls(3_000, POLL_RECORDS / 10);
-
-    assertThatThrownBy(this::assertCatchesUp).hasMessageContaining("cleanup.policy");
+    assertThatThrownBy(() -> runPolls(3_000, POLL_RECORDS / 10))
+        .hasMessageContaining("cleanup.policy");
   }
 
   @Test
-  void highRateOfRefusedKeysDelaysNoOverwrite() {
+  void taskThatMustFailWaitsForARefusedRecordThatItHadBuffered() {
+    Arrays.fill(healthBySet, Health.FULL);
+    runPolls(2, 10);
+    catalog.isCompacted = true;
+    runPolls(3_000, 1);
+    assertThat(findFirstUnfinishedOffset(offset -> !isNewKey(offset)))
+        .isGreaterThan(endOffset - 1_000 / POLL_MILLIS);
+
+    Arrays.fill(healthBySet, Health.BEHIND_WRITER);
+
+    assertThatThrownBy(() -> runPolls(3_000, 10)).hasMessageContaining("cleanup.policy");
+    assertThat(finishedOffsets.nextClearBit(0)).isGreaterThanOrEqualTo(20);
+  }
+
+  /** Two full homes cause a prompt TIMEOUT for a new key that the third one has stored. */
+  @ParameterizedTest
+  @CsvSource({"OVERLOADED, 1", "OVERLOADED, 9", "TIMEOUT, 1", "TIMEOUT, 9"})
+  void highRateOfRefusedKeysDelaysNoOverwrite(Outcome outcome, int tenths) {
+    refusalOutcome = outcome;
+    newKeyTenths = tenths;
     Arrays.fill(healthBySet, Health.FULL);
 
     runPolls(3_000, POLL_RECORDS / 2);
@@ -500,8 +518,8 @@ class SinkIsolationTest {
         .orElse(endOffset);
   }
 
-  private static boolean isNewKey(int offset) {
-    return offset % 10 == 0;
+  private boolean isNewKey(int offset) {
+    return offset % 10 < newKeyTenths;
   }
 
   private static int getSetIndex(int offset) {

@@ -485,6 +485,23 @@ class SinkRebalanceTest {
     assertStartFails("lastOffset=119");
   }
 
+  /**
+   * A limit: the election at 150 is clean, and the one at 120 has lost the new records 120 to 149.
+   * The brokers give the same answers, because the log starts exactly at the committed offset.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {150, 120})
+  void expiryUpToTheCommittedOffsetHidesAnUncleanElection(long epochStartOffset) {
+    storeTwoEpochs();
+    context.startEpoch(epochStartOffset);
+    catalog.earliestOffset = 150;
+
+    startPipeline();
+
+    assertSeeksTo(150);
+    assertThat(pipeline.getMetrics().getExpiredTotal()).isZero();
+  }
+
   @Test
   void expiryAfterALostEpochOfOnlyFilteredRecordsFailsTheTask() {
     storeTwoEpochs();
