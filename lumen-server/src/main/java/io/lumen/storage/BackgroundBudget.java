@@ -57,7 +57,7 @@ public final class BackgroundBudget {
   /**
    * At the minimum rate, replacing every stored or missed record takes this long, which keeps P8.
    */
-  private static final long FULL_REPAIR_NANOS = MINUTES.toNanos(8);
+  public static final long FULL_REPAIR_NANOS = MINUTES.toNanos(8);
 
   /** The cost of scanning a record twice and listing it once, for each of two sources. */
   private static final int COMPARISON_COST_BYTES = 2 * 3 * SCAN_COST_BYTES;
@@ -88,6 +88,7 @@ public final class BackgroundBudget {
   private long lastFinishNanos;
   private long lastLiveBytes;
   private long missingBytes;
+  private boolean isAheadOfSchedule;
 
   BackgroundBudget(
       LongSupplier nanoClock,
@@ -120,6 +121,11 @@ public final class BackgroundBudget {
   /** Sets the record bytes that the node may have missed, for the minimum rate. */
   public void setMissingBytes(long byteCount) {
     missingBytes = byteCount;
+  }
+
+  /** Sets whether the work has progressed so far that it needs no rate for P8 at present. */
+  public void setAheadOfSchedule(boolean isAhead) {
+    isAheadOfSchedule = isAhead;
   }
 
   /** Returns whether a step of this priority must yield to live traffic now. */
@@ -202,6 +208,6 @@ public final class BackgroundBudget {
     long fullRepairBytes =
         Math.max(recordBytes.getAsLong(), missingBytes)
             + COMPARISON_COST_BYTES * recordCount.getAsLong();
-    return (double) fullRepairBytes / FULL_REPAIR_NANOS;
+    return isAheadOfSchedule ? 0 : (double) fullRepairBytes / FULL_REPAIR_NANOS;
   }
 }

@@ -97,6 +97,16 @@ class BackgroundWorkTest {
   }
 
   @Test
+  void saturatedHomeBesideADeadOneGetsTheSilentKeysWithin10Minutes() {
+    writeSilentKeysWithoutReceiver();
+    scenario.limitCapacity(receiver, Resource.DISK, WRITE_RATE / 4.0);
+    nodes.getFirst().kill();
+    live.setWriteRate(WRITE_RATE / 3.0);
+
+    runUntil(() -> countSilentKeys() == SILENT_KEY_COUNT, 600);
+  }
+
+  @Test
   void rollingRestartAt60PercentOfTheBandwidthLeavesNoBacklog() {
     nodes.forEach(node -> scenario.limitCapacity(node, Resource.DISK, WRITE_RATE / 0.6));
     live.setWriteRate(WRITE_RATE);
