@@ -151,6 +151,25 @@ class CutoffRecoveryTest {
         .allSatisfy(key -> assertThat(script.read(key)).isEqualTo("before"));
   }
 
+  @Test
+  void evictedDirectoryThatCannotRejoinErasesItsClosedCutoff() {
+    script.closeCutoff();
+    script.runFor(2000);
+    SimulatedNode evicted = survivors.getFirst();
+    evicted.kill();
+    script.runFor(290_000);
+    script.runUntil(() -> cluster.getRings().getLatest().isEvicted(evicted.getName()));
+    cluster.getNodes().forEach(it -> script.holds.drop(it, FrameType.PREPARE));
+
+    evicted.start();
+    script.runFor(170_000);
+    assertThat(evicted.getContext().store.getSpaces().getSpaceIds()).isNotEmpty();
+
+    script.runFor(430_000);
+    assertThat(evicted.getContext().store.getSpaces().getSpaceIds()).isEmpty();
+    assertThat(evicted.getDisk().containsBytes(toBytes("before"))).isFalse();
+  }
+
   private void blockResultCopiesOfOtherNodes(List<FrameRule> rules) {
     cluster.getNodes().stream()
         .filter(it -> !survivors.contains(it))
