@@ -180,6 +180,7 @@ public final class CatchUp {
     tasks.clear();
     plannedPartitionCount = 0;
     setLargestSetBytes(0);
+    budget.restartDeadline();
     Ring ring = context.currentRing.getRing();
     if (ring == null || !voting.isVerified()) {
       copiedEpoch = 0;

@@ -507,6 +507,7 @@ final class Pull {
     if (isRestoring() && !hasRequestedSourceBytes && owner.getPurpose() != Purpose.ERASURE) {
       requestSourceBytes();
     }
+    budget.recordProgress(costBytes / owner.countConcurrentPulls());
     long commit = budget.mustYield(priority) ? store.getPendingCommit() : previousStepCommit;
     previousStepCommit = store.getPendingCommit();
     context.committer.runWhenDurable(

@@ -17,6 +17,9 @@ import java.util.function.LongSupplier;
  *
  * <p>A step's cost is the bytes that it transfers, plus {@link #SCAN_COST_BYTES} for each record
  * that it scans.
+ *
+ * <p>Invariant: for work with a deadline, the minimum rate covers the remaining cost in the
+ * remaining time. So time that is lost for any reason, such as a pause, is made up.
  */
 public final class BackgroundBudget {
   /** How much a step may take from a node that has live traffic. An idle node gives everything. */
@@ -59,6 +62,12 @@ public final class BackgroundBudget {
    */
   public static final long FULL_REPAIR_NANOS = MINUTES.toNanos(8);
 
+  /** Leaves a minute for the postponement of a repair, which therefore raises no rate. */
+  private static final long DEADLINE_NANOS = FULL_REPAIR_NANOS + MINUTES.toNanos(1);
+
+  /** Limits the rate near the deadline, and keeps P8 for a node that runs a fifth of the time. */
+  private static final int MAX_DEADLINE_FACTOR = 32;
+
   /** The cost of scanning a record twice and listing it once, for each of two sources. */
   private static final int COMPARISON_COST_BYTES = 2 * 3 * SCAN_COST_BYTES;
 
@@ -89,6 +98,11 @@ public final class BackgroundBudget {
   private long lastLiveBytes;
   private long missingBytes;
   private boolean isAheadOfSchedule;
+  private boolean hasDeadline;
+  private long deadlineNanos;
+
+  /** The cost of the steps since {@link #restartDeadline}. */
+  private long completedBytes;
 
   BackgroundBudget(
       LongSupplier nanoClock,
@@ -126,6 +140,27 @@ public final class BackgroundBudget {
   /** Sets whether the work has progressed so far that it needs no rate for P8 at present. */
   public void setAheadOfSchedule(boolean isAhead) {
     isAheadOfSchedule = isAhead;
+    if (isAhead) {
+      // The cost that it has saved is not due later.
+      double remainingFraction = (double) computeRemainingNanos() / FULL_REPAIR_NANOS;
+      completedBytes =
+          Math.max(completedBytes, (long) (computeFullRepairBytes() * (1 - remainingFraction)));
+    }
+  }
+
+  /** Makes a full repair due in {@link #DEADLINE_NANOS}. */
+  public void restartDeadline() {
+    hasDeadline = true;
+    deadlineNanos = nanoClock.getAsLong() + DEADLINE_NANOS;
+    completedBytes = 0;
+  }
+
+  /** Counts a step toward the deadline. Work that has stalled long past it gets a new one. */
+  public void recordProgress(long costBytes) {
+    if (hasDeadline && nanoClock.getAsLong() - deadlineNanos > DEADLINE_NANOS) {
+      restartDeadline();
+    }
+    completedBytes += costBytes;
   }
 
   /** Returns whether a step of this priority must yield to live traffic now. */
@@ -205,9 +240,23 @@ public final class BackgroundBudget {
    * Returns the bytes per nanosecond that P8 needs. The window must allow them in partial steps.
    */
   private double computeFullRepairRate() {
-    long fullRepairBytes =
-        Math.max(recordBytes.getAsLong(), missingBytes)
-            + COMPARISON_COST_BYTES * recordCount.getAsLong();
-    return isAheadOfSchedule ? 0 : (double) fullRepairBytes / FULL_REPAIR_NANOS;
+    if (isAheadOfSchedule) {
+      return 0;
+    }
+    long fullRepairBytes = computeFullRepairBytes();
+    double fullRepairRate = (double) fullRepairBytes / FULL_REPAIR_NANOS;
+    double deadlineRate = (double) (fullRepairBytes - completedBytes) / computeRemainingNanos();
+    return hasDeadline
+        ? Math.clamp(deadlineRate, fullRepairRate, MAX_DEADLINE_FACTOR * fullRepairRate)
+        : fullRepairRate;
+  }
+
+  private long computeFullRepairBytes() {
+    return Math.max(recordBytes.getAsLong(), missingBytes)
+        + COMPARISON_COST_BYTES * recordCount.getAsLong();
+  }
+
+  private long computeRemainingNanos() {
+    return Math.max(1, deadlineNanos - nanoClock.getAsLong());
   }
 }

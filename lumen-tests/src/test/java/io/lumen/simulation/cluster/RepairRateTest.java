@@ -63,6 +63,49 @@ class RepairRateTest extends RawRecordFixture {
     assertThat(store.getRecordCount()).isEqualTo(RECORD_COUNT + 1);
   }
 
+  /** A node runs for 0.6 s between pauses. Own pauses or slow fsyncs leave the minimum rate. */
+  @ParameterizedTest(name = "pausedIndex={0}, pauseMillis={1}, fsyncMillis={2}, isRestarted={3}")
+  @CsvSource({"2,700,1,false", "2,2400,1,false", "0,900,100,false", "2,1800,100,true"})
+  void homeConvergesInTenMinutesBesideFrequentPauses(
+      int pausedIndex, int pauseMillis, int fsyncMillis, boolean isRestarted) {
+    startCluster(3);
+    restartNodesWith(
+        new StorageConfig(128 << 20, 256 << 10, false, 4 << 20, 1 << 20, 4 << 20, false));
+    SimulatedNode home = getNode(2);
+    saveRecordsWithout(home, 0);
+    home.getDisk()
+        .setFsyncLatency(MILLISECONDS.toNanos(fsyncMillis), MILLISECONDS.toNanos(fsyncMillis + 1));
+    if (isRestarted) {
+      home.kill();
+      home.start();
+    }
+    client = getNode(1).getGateway();
+
+    RecordStore store = home.getNode().getStore();
+    long deadlineNanos = cluster.getSimulation().getNanos() + SECONDS.toNanos(600);
+    for (int stepIndex = 0;
+        store.getRecordCount() < RECORD_COUNT && cluster.getSimulation().getNanos() < deadlineNanos;
+        stepIndex++) {
+      int cycleMillis = stepIndex * 100 % (pauseMillis + 600);
+      if (cycleMillis == 0) {
+        getNode(pausedIndex).getProcess().pause();
+      } else if (cycleMillis == pauseMillis) {
+        getNode(pausedIndex).getProcess().resume();
+      }
+      var _ = startWrite(new RecordList().add(createKey(0), 2 + stepIndex, new byte[1]));
+      cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
+    }
+
+    System.out.println(
+        "RESULT "
+            + pausedIndex
+            + " "
+            + pauseMillis
+            + " "
+            + (600 - (deadlineNanos - cluster.getSimulation().getNanos()) / 1e9));
+    assertThat(store.getRecordCount()).isEqualTo(RECORD_COUNT);
+  }
+
   /** The home stores as much as it has missed, so only the size of the steps sets the rate. */
   @Test
   void missedOverwritesConvergeOnALongRoundTrip() {
