@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  *
  * <p>Invariant: a new home never gets a record that one of those votes has rejected as a conflict.
  * It may not have copied the stored value yet, and would accept the record as the first of its
- * sequence.
+ * sequence. Nor does it get one that both have refused, which would take the space of its copy.
  */
 final class DeferredCopies {
   /** Sends records to the writable homes of {@code homeMask}, and returns those homes. */

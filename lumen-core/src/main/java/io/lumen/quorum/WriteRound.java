@@ -249,6 +249,7 @@ public final class WriteRound extends Round {
   }
 
   private void sendDeferredCopies(DeferredCopies copies, int voteMask) {
+    BitSet refusedIndexes = withholdRefusedRecords(copies, voteMask);
     clearPending(copies.homeMask & ~copies.sendRecords());
     BitSet withheldIndexes = copies.getWithheldIndexes();
     if (exceptions != null) {
@@ -256,9 +257,28 @@ public final class WriteRound extends Round {
       withheldIndexes.stream().forEach(index -> undecidedMasks[index] |= (byte) copies.homeMask);
     }
     if (copies.getSentCount() == 0 && !homes.isQuorum(voteMask)) {
-      withheldIndexes.stream().forEach(listener::onUndecided);
-      end(Result.COMPLETE);
+      withheldIndexes.stream().filter(it -> !refusedIndexes.get(it)).forEach(listener::onUndecided);
+      if (refusedIndexes.isEmpty()) {
+        end(Result.COMPLETE);
+      } else {
+        onQuorum(voteMask); // No further vote can save a record.
+      }
     }
+  }
+
+  /**
+   * Withholds and returns the records that every voter has refused. The new homes count as full.
+   */
+  private BitSet withholdRefusedRecords(DeferredCopies copies, int voteMask) {
+    var refusedIndexes = new BitSet();
+    for (int index = 0; exceptions != null && index < recordCount; index++) {
+      if ((exceptions.fullMasks()[index] & voteMask) == voteMask) {
+        exceptions.fullMasks()[index] |= (byte) copies.homeMask;
+        copies.withholdRecord(index);
+        refusedIndexes.set(index);
+      }
+    }
+    return refusedIndexes;
   }
 
   @Override

@@ -504,12 +504,23 @@ public final class CatchUp {
 
     /**
      * The recovery reserve is used only when no source can be completed without it, so that one
-     * home's unacknowledged records cannot exhaust it before the other home has been asked.
+     * home's unacknowledged records cannot exhaust it before the other home has been asked. The
+     * replacement of a lost disk may use it too, because its sources may have.
      */
     boolean needsRecoveryReserve() {
-      return !isCopy
-          && dueSourceCount == sources.size()
-          && pulls.stream().noneMatch(Pull::isComplete);
+      if (isCopy) {
+        return pulls.stream().anyMatch(Pull::hasOmittedRecords) && replacesLostDisk();
+      }
+      return dueSourceCount == sources.size() && pulls.stream().noneMatch(Pull::isComplete);
+    }
+
+    /** A recovery is excluded, because nothing has checked the capacity of its new homes. */
+    boolean replacesLostDisk() {
+      Member self = replicaSet.homes().get(replicaSet.findHome(context.getDiskId()));
+      return !isRecovery()
+          && replicaSet.homes().stream()
+              .anyMatch(
+                  it -> it.transition() == Member.Transition.LOST && it.name().equals(self.name()));
     }
 
     /** Digests omit receive times, and versions with chosen keys or sequences cancel in them. */

@@ -258,6 +258,10 @@ final class Pull {
     return receiver.isOutOfCapacity();
   }
 
+  boolean hasOmittedRecords() {
+    return receiver.hasOmittedRecords();
+  }
+
   boolean hasRefusedStoredKey() {
     return receiver.hasRefusedStoredKey();
   }
