@@ -96,13 +96,6 @@ class RepairRateTest extends RawRecordFixture {
       cluster.getSimulation().runFor(MILLISECONDS.toNanos(100));
     }
 
-    System.out.println(
-        "RESULT "
-            + pausedIndex
-            + " "
-            + pauseMillis
-            + " "
-            + (600 - (deadlineNanos - cluster.getSimulation().getNanos()) / 1e9));
     assertThat(store.getRecordCount()).isEqualTo(RECORD_COUNT);
   }
 
