@@ -113,3 +113,36 @@ Slow readers that closed their sockets stopped a node with `epoll_ctl: No such f
 4.2.21 removes a half-closed socket from epoll and later tries to modify its entry. In 0.1.0 the same bug
 truncated replies: a client that had closed its sending side got 8.7 of 26.2 MB. `HalfCloseEpollHandler`
 keeps the socket registered.
+
+## Inventory
+
+Every buffer, queue and table whose size a client, a peer or the data can influence. `H` is the heap, and `M` the memory. `ResourcePlanTest` checks the sum of the first group from 512 MiB on,
+and `MemoryLimitIT` runs all together; see [what that found](../bugs/disk/all-limits-together-exhaust-heap.md).
+
+| Outside the heap | Bound |
+|---|---|
+| Records, indexes and the cut-offs' backlog | `memory-limit`, plus the spare memory for recovery |
+| Two commit buffers | `M`/128 each; `DisplacementLimit` bounds a commit |
+| Input and unsent replies of RESP and HTTP, events included | `GatewayLimits` |
+| Incomplete frames and unsent replies of the peer port | `M`/24 |
+| Links to stalled homes | Two of `H`/16 |
+| TLS sessions; socket buffers | 40 KiB for each connection; `SocketQuota` |
+| Each worker's ciphertext, frames, found records and copied input | 2.3 MiB, which limits the worker count |
+| A replay's extents | 36 MiB, in place of the network's buffers |
+| The event loop's own such buffers, its copies of one frame, the scrub's and the cut-offs' staging buffers, spare huge pages | Fixed sizes, in the runtime's 128 MiB |
+
+| On the heap | Bound |
+|---|---|
+| Indexes of cut-offs; silent sets, outdated snapshots and viewers | One quota, of `H`/6 to 3/8 `H` |
+| Connections | 13 KiB each, subtracted before that quota |
+| Small input; writes in flight; results | `H`/8; `H`/24 or one request; `H`/7 |
+| A large HTTP body and its records | `HeapHeadroom` |
+| Replies that wait for a commit | At most 64 MiB |
+| Each queue of a replica: forwarded requests, writes, reads and three kinds of listing | `H`/16 |
+| Relayed results | Two results |
+| Pages and summaries of silent keys; passes of counts; steps of viewers | `H`/16 each, and `H`/64, plus one task |
+| Results of counts | 8 encoded ones of 2.6 MiB; trees are softly referenced |
+| Audit entries | `H`/16 |
+| Spare buffers | Softly referenced |
+
+Not charged, by reading: up to 3 MiB of scratch buffers for each open cut-off (`OpenRule`), and the live table's index objects, 3.8 MB plus a byte for every 8 slots.

@@ -36,3 +36,12 @@ No change was made; this is from reasoning. The home must remove the old value, 
 | Store the delete's tombstone | Its sources have overwritten it, so nobody knows which key of the partition was deleted. |
 | Store the new version without its value | It is safe, but is a new kind of record that reads, digests, repair, seals, exports and `recover` must each treat as neither present nor absent. |
 | Exit, or take a new disk ID | A delete would then take a replica from every other key of the node. |
+
+## A reserve for erasure alone
+
+A catch-up could use all of the disk's recovery reserve, so a home that had missed many writes had no space for any erasure. Erasure now has a further quarter of that reserve, as it has in memory: 1/64 of the records, and at least 128 KiB.
+`ErasurePullTest.catchUpLeavesDiskSpaceForAnErasure` fails without it. A full disk holds about 1.5% fewer records.
+
+The first attempt took that quarter from the catch-up. `AdmissionTest` then failed, because a recovery got 3% of the records instead of the documented 1/16.
+
+It moves the limit, and does not remove it: `diskWithoutARecoveryReserveErasesOnlyWhenSpaceReturns` still shows a value that grows by more.

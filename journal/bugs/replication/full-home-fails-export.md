@@ -19,3 +19,12 @@ version. So the full home must durably store something for each key, or abstain 
 
 **Test.** `FullDiskCatchUpTest.partitionsAreUnavailableWhileAFullHomeRefusesWriteBacksBesideAStoppedHome`, which fails without the fix.
 The script counted 16,384 unavailable partitions, and its control none, in 3 of 3 runs each.
+
+## Examined again
+
+No change was made or tried. Two designs remain, each with a new kind of vote:
+
+| Design | Obstacle |
+|---|---|
+| The full home durably marks the *partition* as lacking records of the other home. That takes 2 KiB, so it has a bound. | Until the third home has copied from the second, the first and the third are no quorum for that partition. One read could so make it unavailable in a later single failure. |
+| Store the version as a conflict marker, without its value | A write-back spreads a marker, and two markers outvote the one real value. |

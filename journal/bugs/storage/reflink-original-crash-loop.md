@@ -28,3 +28,6 @@ By reading, a start that must itself overwrite a shared block still fails.
 **On processes.** Three nodes shared one XFS, which was filled after a reflink copy of their directories. Without the fix, all exited at the next write. With it, in 3 of 3 runs,
 none exited, the writes failed, a read succeeded after 40 s, and one node stopped on SIGTERM and started again. Writes resumed once the copy was deleted.
 After SIGKILL of all nodes, an export had all 2,000 keys, and only the last acknowledged sequences. The control passed.
+
+**An unshared reserve, by reasoning.** An unlinked file would escape a reflink copy. But the copy pins every block of the log, and the log must rewrite all live records to be cleaned or erased.
+So the reserve would have to be as large as the log, on every node, and another process could take it once it is freed. It was not tried.

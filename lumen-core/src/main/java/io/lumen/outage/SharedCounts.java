@@ -8,11 +8,13 @@ import io.lumen.protocol.ByteSink;
 import io.lumen.protocol.ByteSource;
 import io.lumen.protocol.Frame;
 import io.lumen.protocol.Outcome;
+import io.lumen.routing.ByteSemaphore;
 import io.lumen.routing.Router;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Answers COUNT_SILENT on a node, so that all who ask the same thing share one pass. A caller
@@ -47,6 +49,7 @@ public final class SharedCounts {
   }
 
   private final Router router;
+  private final ByteSemaphore passes;
 
   /** By the encoded query, in the order of their last use. */
   private final Map<ByteBuffer, Entry> entries = new LinkedHashMap<>(MAX_QUERY_COUNT, 0.75f, true);
@@ -67,6 +70,7 @@ public final class SharedCounts {
 
   public SharedCounts(Router router) {
     this.router = router;
+    passes = new ByteSemaphore(router.getEnvironment().scheduler(), router.getMaxResultBytes());
   }
 
   /** Returns the reply to a request with this body. */
@@ -121,16 +125,21 @@ public final class SharedCounts {
     return entries.size() < MAX_QUERY_COUNT;
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The entry takes any failure.
   private void schedulePass(Entry entry, SilentQuery query) {
     entry.isRunning = true;
-    router.getEnvironment().scheduler().schedule(START_DELAY_NANOS, () -> startPass(entry, query));
+    long maxBytes = PrefixCounts.computeMaxHeapBytes(query.prefixLength());
+    router
+        .getEnvironment()
+        .scheduler()
+        .schedule(
+            START_DELAY_NANOS, () -> passes.runTask(() -> startPass(entry, query), () -> maxBytes));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The entry takes any failure.
-  private void startPass(Entry entry, SilentQuery query) {
+  private CompletableFuture<PrefixCounts> startPass(Entry entry, SilentQuery query) {
     long passNumber = ++passCount;
     long startNanos = getNanos();
-    CountingPass.countKeys(router, query)
+    return CountingPass.countKeys(router, query)
         .whenComplete(
             (counts, failure) -> {
               entry.isRunning = false;

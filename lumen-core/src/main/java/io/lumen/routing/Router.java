@@ -97,6 +97,10 @@ public final class Router {
     return listingSemaphore;
   }
 
+  public int getMaxResultBytes() {
+    return config.maxResultBytes();
+  }
+
   public long getTimeoutNanos() {
     return config.timeoutNanos();
   }

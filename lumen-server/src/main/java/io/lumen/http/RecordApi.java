@@ -353,6 +353,7 @@ final class RecordApi {
     return CompletableFuture.supplyAsync(
         () -> {
           request.admission().checkOpen();
+          HeapHeadroom.checkAllocation(request.body().getSize());
           RecordList records = parser.apply(request.body());
           request.body().release();
           return records;

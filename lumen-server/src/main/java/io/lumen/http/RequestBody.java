@@ -36,6 +36,9 @@ final class RequestBody {
           Math.min(Math.min(expectedBytes, GROWTH_FACTOR * newSize), MAX_ANTICIPATED_BYTES);
       bytes.ensureSpace(capacity - bytes.getSize());
     }
+    if (newSize > getCapacity()) {
+      HeapHeadroom.checkAllocation(Math.max(newSize, 2L * getCapacity()));
+    }
     int offset = bytes.reserve(length);
     content.readBytes(bytes.getBuffer().array(), offset, length);
   }

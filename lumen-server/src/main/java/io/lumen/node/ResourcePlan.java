@@ -139,7 +139,10 @@ public final class ResourcePlan {
             Math.max(0, Math.min(remainingBytes, memoryBytes / 4 * 3) - tableBytes),
             // The store admits cut-offs up to three quarters of this.
             getRetainedHeapBytes() * 4 / 3,
-            computeShare(getRetainedHeapBytes(), 6, MemoryQuotas.MAX.waitingHeapBytes()));
+            computeShare(
+                Math.max(heapBytes - FIXED_HEAP_BYTES, heapBytes / 3),
+                12,
+                MemoryQuotas.MAX.waitingHeapBytes()));
     storage =
         profile
             .storage
@@ -184,7 +187,9 @@ public final class ResourcePlan {
 
   /** Returns the heap for cut-offs and watches, which keep it while requests need the rest. */
   private long getRetainedHeapBytes() {
-    return Math.clamp((heapBytes - FIXED_HEAP_BYTES) / 2, heapBytes / 8, heapBytes * 3 / 8);
+    long connectionHeapBytes = (long) descriptors.maxClientCount() * HEAP_BYTES_PER_CONNECTION / 2;
+    return Math.clamp(
+        (heapBytes - FIXED_HEAP_BYTES - connectionHeapBytes) / 2, heapBytes / 6, heapBytes * 3 / 8);
   }
 
   /** Returns the limit on the silent keys of all watches. */

@@ -33,6 +33,20 @@ class ResourcePlanTest {
     assertThat(plan.router.maxPendingBytes()).isGreaterThan(plan.gateway.getMaxPendingBytes());
   }
 
+  /** Requests need 96 MiB and a third of the rest; see journal/decisions/resource-plan.md. */
+  @Property(seed = "1")
+  void cutoffsWatchesAndConnectionsLeaveHeapForRequests(
+      @ForAll @IntRange(min = 512, max = 1 << 20) int memoryMib,
+      @ForAll @IntRange(min = 256) int descriptorLimit) {
+    ResourcePlan plan = createPlan(memoryMib, 0, descriptorLimit);
+    long heapBytes = Math.min(memoryMib * MIB * 3 / 10, 1024 * MIB);
+    long cutoffBytes = plan.storage.quotas().spaceHeapBytes() * 3 / 4;
+    long dividedBytes = heapBytes - 96 * MIB - plan.descriptors.maxClientCount() * (13L << 10);
+
+    assertThat(cutoffBytes + plan.computeWatchQuotaBytes(cutoffBytes))
+        .isLessThan(dividedBytes * 2 / 3);
+  }
+
   /** A worker's direct buffers take 2.3 MiB. */
   @Example
   void workersTakeTheirBuffersFromTheTable() {

@@ -17,7 +17,8 @@ public enum Facility {
   EXT4_IMAGES,
   XFS_IMAGES,
   BTRFS_IMAGES,
-  PACKET_FILTER;
+  PACKET_FILTER,
+  MEMORY_CGROUPS;
 
   private static final int CAP_NET_ADMIN = 12;
   private static final int CAP_SYS_ADMIN = 21;
@@ -44,7 +45,17 @@ public enum Facility {
       case XFS_IMAGES -> canMountImage("xfs");
       case BTRFS_IMAGES -> canMountImage("btrfs");
       case PACKET_FILTER -> hasCapability(CAP_NET_ADMIN);
+      case MEMORY_CGROUPS -> Files.isWritable(findMemoryCgroup().resolve("memory.limit_in_bytes"));
     };
+  }
+
+  /** Returns the directory of this process's memory cgroup, which exists only with version 1. */
+  public static Path findMemoryCgroup() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/cgroup")).stream()
+        .filter(line -> line.contains(":memory:"))
+        .map(line -> Path.of("/sys/fs/cgroup/memory", line.split(":", 3)[2]))
+        .findFirst()
+        .orElse(Path.of("/sys/fs/cgroup/memory"));
   }
 
   private static boolean canMountImage(String fileSystem) throws IOException {

@@ -65,7 +65,6 @@ class PackagingIT {
   void nodePlansForMemoryHigh() throws Exception {
     String setup =
         "mount -t tmpfs none /sys/fs/cgroup && echo max >/sys/fs/cgroup/memory.max"
-            + " && touch /sys/fs/cgroup/cgroup.controllers"
             + " && echo 536870912 >/sys/fs/cgroup/memory.high && exec \"$@\"";
     List<String> prefix = List.of("unshare", "--mount", "sh", "-c", setup, "sh");
     Facility.MOUNTS.assumeSuccess(runProcess(new ProcessBuilder(prefix)));
