@@ -15,7 +15,7 @@ That design made each space ordinary replicated data: frames, repair, copies and
 | Repair and copies carry the open space, and send lower versions | Open spaces are never repaired. A home sends its *answers* by position, to a new home, a restarted one, or an attempt. | An acknowledged write is on two homes, so any two homes' answers cover it. A page reads the live table and the open space in one task, so no record moves between them unseen. Repair and the coordinator did not change. |
 | An attempt has a random ID, and writes its result by quorum writes | The ring assigns attempts. The owner computes the result, and the others copy it. | A home drops a result as soon as the ring names another attempt, so it has one result space. One epoch closes all ranges. |
 | Quorum reads of the closed space | One home answers | The result is immutable, and a home knows which partitions it has whole. A closed cut-off also survives a recovery on its last home. |
-| An abstaining home votes again after a copy from both others | It abstains for good | It may have acknowledged a write whose second copy reaches the source only after the page. No fence bounds that delay. |
+| An abstaining home votes again after a copy from both others | It abstains for good, [unless it has no later reading](../bugs/cutoffs/corrected-clock-keeps-abstention.md) | It may have acknowledged a write whose second copy reaches the source only after the page. No fence bounds that delay. |
 | Nodes durably refuse other attempts, because a forced ring can forget the commit | A forced epoch fails every unclosed cut-off | No further state |
 | A value that gets `CONFLICT` never enters | An incoming one does not. A stored one that a majority's value after T replaces does. | It has already overwritten a lower, acknowledged version, so omitting it could break C2. |
 | The value received first stays | The value of most homes, then the earlier one | The live records use the majority too. |

@@ -10,7 +10,10 @@ Status: fixed, except for the days that the wrong clocks have closed.
 
 **Test.** `CutoffClockTest.takesCutoffsAgainAfterAllClocksWereAhead`, which needed the operator's remedy before. The report's script exits with 0.
 
-**Still open.** The wrong clocks close cut-offs early, which displace the kept ones. Up to `--keep` of them stay `closed` with old readings; the script's run had two.
+**Narrowed later.** The step [counts as an outage](outage-closes-cutoff-before-backlog.md), so the clocks must stay wrong for `--close-after`, or an hour, before anything closes
+(`clocksThatAreBrieflyAheadCloseNoCutoffWithADelay`). Those closings are [overdue](blocked-closing-fails-later-cutoffs.md), so they displace no kept cut-off for 12 hours, if the memory allows (`clocksThatAreAheadDisplaceNoKeptCutoff`).
+
+**Still open.** Clocks that stay wrong for longer close cut-offs early. Up to `--keep` of them stay `closed` with old readings; the script's run had two.
 `LumenCutoffMissing` fires in the day before each, and its remedy lists it again. `CutoffClockTest.keepsACutoffThatClocksAheadHaveClosedEarly` shows it.
 
 **Rejected by argument.** Reopening a closed cut-off whose time is ahead. The nodes see the same after a boot with all clocks behind, where that would erase or change a correct result.

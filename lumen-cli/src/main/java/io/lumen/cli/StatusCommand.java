@@ -152,6 +152,8 @@ final class StatusCommand implements Callable<Integer> {
                   seconds.isNumber() ? ", about %d s left".formatted(seconds.asInt()) : ""));
     } else if (node.hasNonNull("not_ready_reason") && node.path("responsive").asBoolean()) {
       lines.add("%s is not ready: %s.".formatted(name, formatText(node.path("not_ready_reason"))));
+    } else if (node.path("lacks_cutoff_records").asBoolean()) {
+      lines.add("%s has yet to copy records of cut-offs.".formatted(name));
     }
   }
 

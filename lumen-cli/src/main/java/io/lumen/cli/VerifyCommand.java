@@ -2,6 +2,9 @@ package io.lumen.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lumen.client.AdminClient;
@@ -24,7 +27,7 @@ import picocli.CommandLine.Option;
     description = {
       "Compare the replicas of every key, without repairing them.",
       "Each node also rereads its log, and rewrites damaged parts from its own memory.",
-      "Exits 0 when all homes answer and are equal. Writes may continue meanwhile."
+      "Exits 0 when all homes answer, are equal, and have every cut-off. Writes may continue meanwhile."
     },
     footer = {"%nExample:", "  lumen verify --json"})
 final class VerifyCommand implements Callable<Integer> {
@@ -45,9 +48,10 @@ final class VerifyCommand implements Callable<Integer> {
   boolean isScrubSkipped;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws InterruptedException, JsonProcessingException {
     Verification result;
     ClusterScrub.Result scrub;
+    List<String> lackingHomes;
     try (AdminClient admin = connection.connectAdmin()) {
       result = new Verifier(admin, settleTime, output::printProgress).verifyCluster();
       scrub =
@@ -55,8 +59,23 @@ final class VerifyCommand implements Callable<Integer> {
               ? new ClusterScrub.Result(new TreeMap<>(), new TreeMap<>())
               : ClusterScrub.scrubLogs(
                   admin, result.unreachableHomes().keySet(), output::printProgress);
+      lackingHomes = findHomesLackingCutoffs(admin.getStatus());
+      if (!lackingHomes.isEmpty()) {
+        Thread.sleep(settleTime);
+        lackingHomes = findHomesLackingCutoffs(admin.getStatus());
+      }
     }
-    output.printResult(toJson(result, scrub), () -> formatScrub(scrub) + formatResult(result));
+    ObjectNode json = toJson(result, scrub);
+    lackingHomes.forEach(json.putArray("homes_lacking_cutoffs")::add);
+    boolean lacksCutoffs = !lackingHomes.isEmpty();
+    json.put("equal", result.isEqual() && !lacksCutoffs);
+    output.printResult(
+        json,
+        () ->
+            formatScrub(scrub)
+                + (lacksCutoffs && result.isEqual()
+                    ? "The live records are equal."
+                    : formatResult(result)));
     if (!result.isEqual()) {
       throw new CommandException(
           "%s%d keys differ in %d partitions, and %d homes could not be compared"
@@ -68,8 +87,21 @@ final class VerifyCommand implements Callable<Integer> {
     } else if (!scrub.failures().isEmpty()) {
       throw new CommandException(
           "the logs of %s could not be verified".formatted(scrub.failures().keySet()));
+    } else if (lacksCutoffs) {
+      throw new CommandException(
+          "%s have yet to copy records of cut-offs; see 'lumen status'".formatted(lackingHomes));
     }
     return 0;
+  }
+
+  static List<String> findHomesLackingCutoffs(String status) throws JsonProcessingException {
+    List<String> names = new ArrayList<>();
+    for (JsonNode node : new ObjectMapper().readTree(status).path("nodes")) {
+      if (node.path("lacks_cutoff_records").asBoolean()) {
+        names.add(node.path("name").asText());
+      }
+    }
+    return names;
   }
 
   private static String formatScrub(ClusterScrub.Result scrub) {

@@ -227,6 +227,14 @@ public final class Link {
     return Objects.requireNonNull(session).pending.getMinRoundTripNanos();
   }
 
+  /**
+   * The same of replies only, or 0 without one. Unlike {@link #getMinRoundTripNanos}, it is not 0
+   * on a connection that the other end has opened.
+   */
+  public long getMinLatencyNanos() {
+    return Objects.requireNonNull(session).pending.getMinLatencyNanos();
+  }
+
   /** Returns the session of new requests, or null unless the link is established. */
   @Nullable LinkSession getEstablishedSession() {
     return isEstablished() ? session : null;

@@ -30,6 +30,7 @@ final class PendingRequests {
   int clientCount;
 
   private long minRoundTripNanos;
+  private long minLatencyNanos = Long.MAX_VALUE;
 
   PendingRequests(ToIntFunction<TrafficClass> initialCreditBytes) {
     windowFactory =
@@ -82,7 +83,8 @@ final class PendingRequests {
     if (!isPending(id)) {
       return;
     }
-    minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - sendNanos[getSlot(id)]);
+    minLatencyNanos = Math.min(minLatencyNanos, nowNanos - sendNanos[getSlot(id)]);
+    minRoundTripNanos = Math.min(minRoundTripNanos, minLatencyNanos);
     if (classes[getSlot(id)] != TrafficClass.CONTROL) {
       getWindow(classes[getSlot(id)]).setCreditBytes(reply.getCreditBytes(), nowNanos);
     } else if (byteCounts[getSlot(id)] > 0) {
@@ -120,6 +122,10 @@ final class PendingRequests {
 
   long getMinRoundTripNanos() {
     return minRoundTripNanos;
+  }
+
+  long getMinLatencyNanos() {
+    return minLatencyNanos == Long.MAX_VALUE ? 0 : minLatencyNanos;
   }
 
   boolean isEmpty() {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A ring's entry for one cut-off: each key's highest version whose time is at most {@code time}.
  * Times are Unix seconds.
  *
- * @param closeTime when the closing begins without a request
+ * @param closeTime when the closing begins without a request, unless an outage postpones it. A
+ *     daily cut-off that closed many hours late has the end of its closing.
  * @param createdEpoch the epoch that listed it, and no other cut-off
  * @param isDaily whether the schedule has created it, and will drop it
  * @param storedState never {@code SCHEDULED}; see {@link #getState}
@@ -112,6 +113,11 @@ public record Cutoff(
       }
     }
     return null;
+  }
+
+  public Cutoff withCloseTime(long newCloseTime) {
+    return new Cutoff(
+        time, newCloseTime, createdEpoch, isDaily, storedState, failure, recordCount, attempts);
   }
 
   public Cutoff markClosing(List<Attempt> newAttempts) {

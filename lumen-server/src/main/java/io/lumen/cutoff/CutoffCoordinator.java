@@ -7,6 +7,7 @@ import io.lumen.ring.CutoffList;
 import io.lumen.ring.CutoffSchedule;
 import io.lumen.ring.Member;
 import io.lumen.ring.Ring;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +21,13 @@ public final class CutoffCoordinator {
   private final NodeContext context;
   private final PeerLinks links;
   private final CutoffRequests requests;
+  private final ClosingDelays delays;
   private @Nullable ReportPoller poller;
 
   public CutoffCoordinator(NodeContext context, PeerLinks links) {
     this.context = context;
     this.links = links;
+    delays = new ClosingDelays(context);
     requests = new CutoffRequests(context.scheduler, context.store.getSpaces(), this::getPoller);
   }
 
@@ -35,6 +38,12 @@ public final class CutoffCoordinator {
   public void onRingChanged(Ring ring) {
     poller = null;
     requests.removeEndedRequests(ring.getCutoffs());
+    delays.onRingChanged(ring);
+  }
+
+  /** Call it on each tick, also while this node proposes nothing. */
+  public void recordAvailability(Ring ring, boolean isVerified) {
+    delays.recordSample(ring, isVerified);
   }
 
   /** Returns whether an operator waits for this node to propose. */
@@ -119,16 +128,18 @@ public final class CutoffCoordinator {
     }
     // Another node's clock must confirm this one's, so that a wrong clock closes nothing early.
     boolean mayClose =
-        isClosingDue(cutoff, list, now)
+        isClosingDue(reports, cutoff, list, now)
             && reports.pollActively()
-            && isClosingDue(cutoff, list, reports.getMedianClock());
+            && isClosingDue(reports, cutoff, list, reports.getMedianClock());
     var planner = new ClosingPlanner(reports, cutoff);
     // The median of a few reports may be a slow clock, which must not fail all partitions.
     boolean isAhead =
         now + CutoffRequests.MIN_LISTING_LEAD_SECONDS < cutoff.time()
             && reports.hasQuorums(report -> allowsRetry(report, cutoff));
     Cutoff checked = planner.planFailure(!isAhead);
-    return mayClose && checked.equals(cutoff) ? planner.planClosing() : checked;
+    return mayClose && checked.equals(cutoff)
+        ? SchedulePlanner.markIfOverdue(planner.planClosing(), reports.getMedianClock())
+        : checked;
   }
 
   /** A later time is final if a writer may have stated it, and otherwise awaits its repair. */
@@ -137,12 +148,25 @@ public final class CutoffCoordinator {
     return leadSeconds > (report.highestTime() > cutoff.time() ? MAX_WRITER_LEAD_SECONDS : 0);
   }
 
-  /** Cut-offs close one at a time, because {@link PeakDemand} has one result in progress. */
-  private boolean isClosingDue(Cutoff cutoff, CutoffList list, long now) {
+  private boolean isClosingDue(ReportPoller reports, Cutoff cutoff, CutoffList list, long now) {
     return cutoff.storedState() == Cutoff.State.CLOSING
         || (cutoff.storedState() == Cutoff.State.OPEN
-            && list.cutoffs().stream().noneMatch(it -> it.storedState() == Cutoff.State.CLOSING)
             && now > cutoff.time()
-            && (now >= cutoff.closeTime() || requests.isCloseRequested(cutoff.time())));
+            && ((now >= cutoff.closeTime() && delays.hasElapsed(cutoff))
+                || requests.isCloseRequested(cutoff.time()))
+            && mayBeginClosing(reports, list, now));
+  }
+
+  /**
+   * Cut-offs close one at a time, because {@link PeakDemand} has one result in progress. Only an
+   * overdue closing, which may await a stopped home, lets another begin, if both results fit.
+   */
+  private static boolean mayBeginClosing(ReportPoller reports, CutoffList list, long now) {
+    List<Cutoff> closing =
+        list.cutoffs().stream().filter(it -> it.storedState() == Cutoff.State.CLOSING).toList();
+    long copyCount = PeakDemand.countPendingCopies(list, now, closing.size() + 1);
+    return closing.stream().allMatch(it -> now - it.closeTime() >= SchedulePlanner.OVERDUE_SECONDS)
+        && (closing.isEmpty()
+            || (reports.hasQuorums(_ -> true) && !reports.lacksCapacity(copyCount)));
   }
 }

@@ -181,6 +181,8 @@ public final class CutoffReplica {
           && context.store.getSpaces().findSpace(local.getOpenSpaceId()) != null
           && context.store.refusesNewKeys()) {
         cutoffs.abstainForCapacity(local, 0);
+      } else if (cutoffs.tryEndAbstention(local, ring)) {
+        context.currentRing.getOwnSets().forEach(set -> planOpenTransfer(ring, local, set));
       }
     }
     transfers.removeIf(Transfer::isComplete);
@@ -216,6 +218,11 @@ public final class CutoffReplica {
   /** Returns whether this restarted node is receiving the open answers of the other homes. */
   public boolean isRefreshing() {
     return transfers.stream().anyMatch(Transfer::isRefreshProgressing);
+  }
+
+  /** Returns whether this node has yet to copy a final result, or to finish its refresh. */
+  public boolean lacksRecords() {
+    return transfers.stream().anyMatch(Transfer::isDeficit);
   }
 
   private void countStep(Transfer transfer) {

@@ -32,8 +32,9 @@ final class LocalCutoff {
   final BitSet resultPartitions;
 
   /**
-   * Why this home has no open space, or empty. That is final: a copy from the other homes could
-   * miss a write that this home has acknowledged, and that is still on its way to them.
+   * Why this home has no open space, or empty. That is final while it has a later reading: a copy
+   * from the other homes could miss a write that this home has acknowledged, and that is still on
+   * its way to them.
    */
   String abstentionCause;
 

@@ -203,6 +203,27 @@ final class LocalCutoffs {
     installOpenRule();
   }
 
+  /**
+   * Votes again, as if this home had just learned of the cut-off, if its time is ahead and no later
+   * reading remains. Returns whether it does. After a recovery, the coordinator lists it again.
+   */
+  boolean tryEndAbstention(LocalCutoff local, Ring ring) {
+    Cutoff cutoff = local.cutoff;
+    if (local.hasOpenSpace()
+        || cutoff.getState(context.clocks.getUnixMillis()) != Cutoff.State.SCHEDULED
+        || hasStoredLaterTime(cutoff)
+        || !ring.isStable()
+        || ring.hasRecoveredSince(cutoff.createdEpoch())) {
+      return false;
+    }
+    LOG.info("This node no longer abstains from a cut-off: time={}", cutoff.time());
+    local.abstentionCause = "";
+    local.votingPartitions.or(findOwnPartitions(this::isOldHome));
+    storeState();
+    installOpenRule();
+    return true;
+  }
+
   /** Returns what is lacking for records of this size. */
   String describeScarceResource(int recordBytes) {
     return spaces.hasMemory(recordBytes, false) && !context.store.isTableFull()

@@ -2,6 +2,7 @@ package io.lumen.cutoff;
 
 import io.lumen.membership.NodeInfo;
 import io.lumen.membership.NodeState;
+import io.lumen.network.Link;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.PeerLinks;
 import io.lumen.protocol.ByteSource;
@@ -108,6 +109,15 @@ final class PageFetch {
   /** Returns the sources that have not answered, if the fetch is overdue. */
   List<Member> findOverdueSources() {
     return sources.stream().filter(source -> isOverdue() && !pages.containsKey(source)).toList();
+  }
+
+  /** Returns the part of the latency that the distance to the answering sources causes. */
+  long findMaxRoundTripNanos() {
+    return pages.keySet().stream()
+        .map(source -> links.getLink(source.diskId()))
+        .filter(Link::isEstablished)
+        .mapToLong(Link::getMinLatencyNanos)
+        .reduce(0, Math::max);
   }
 
   /** Returns whether every source has answered, or is not known to run. */

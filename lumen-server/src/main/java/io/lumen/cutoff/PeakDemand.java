@@ -61,6 +61,15 @@ record PeakDemand(long peakCopyCount, long retainedCopyCount) {
         permanentCount + schedule.keepCount() + countMaxOverlap(intervals) + 1, retainedCount);
   }
 
+  /** Returns the copies that unclosed cut-offs take soon, if {@code closingCount} close at once. */
+  static long countPendingCopies(CutoffList list, long now, long closingCount) {
+    long openCount =
+        list.cutoffs().stream()
+            .filter(it -> it.isUnclosed() && it.time() <= now + CLOSING_ALLOWANCE_SECONDS)
+            .count();
+    return openCount + Math.min(openCount, closingCount);
+  }
+
   private static long countMaxOverlap(List<OpenInterval> intervals) {
     return intervals.stream()
         .mapToLong(

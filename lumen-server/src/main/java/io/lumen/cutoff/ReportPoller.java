@@ -173,6 +173,13 @@ final class ReportPoller {
     return ring.getMembers().stream().filter(it -> diskIds.contains(it.diskId())).toList();
   }
 
+  /** Returns whether a report shows no space for {@code copyCount} copies beside the results. */
+  boolean lacksCapacity(long copyCount) {
+    return polls.values().stream()
+        .anyMatch(
+            it -> it.report != null && !it.report.capacity().describeShortage(copyCount).isEmpty());
+  }
+
   /** Returns the entries for a cut-off, by home, of those homes that have reported. */
   Map<Member, CutoffReport.Entry> findEntries(ReplicaSet set, long time) {
     Map<Member, CutoffReport.Entry> entries = new LinkedHashMap<>();

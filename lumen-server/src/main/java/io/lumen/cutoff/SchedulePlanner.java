@@ -21,6 +21,9 @@ final class SchedulePlanner {
   private static final long MIN_RELISTING_LEAD_SECONDS =
       CutoffRequests.MIN_LEAD_SECONDS + CutoffRequests.MAX_CLOCK_SKEW_SECONDS;
 
+  /** A daily cut-off that closes this late could be displaced within as many hours. */
+  static final long OVERDUE_SECONDS = TimeUnit.HOURS.toSeconds(12);
+
   private final ReportPoller reports;
   private final CutoffList list;
   private final CutoffSchedule schedule;
@@ -83,8 +86,9 @@ final class SchedulePlanner {
   private CutoffList dropOldCutoffs(CutoffList current) {
     int keepCount = schedule.keepCount();
     Predicate<Cutoff> isClosed = it -> it.storedState() == Cutoff.State.CLOSED;
-    CutoffList next = dropOldest(current, isClosed, keepCount);
-    int closedCount = findPastCutoffs(next, isClosed).size();
+    CutoffList next =
+        dropOldest(dropPrematureCutoffs(current), isClosed, countRetained(current, isClosed));
+    int closedCount = Math.min(keepCount, findPastCutoffs(next, isClosed).size());
     boolean isClosing =
         next.cutoffs().stream().anyMatch(it -> it.storedState() == Cutoff.State.CLOSING);
     next =
@@ -93,6 +97,52 @@ final class SchedulePlanner {
             it -> it.hasResult() && !isClosed.test(it),
             keepCount - closedCount + (isClosing ? 0 : 1));
     return dropOldest(next, it -> !it.isUnclosed() && !it.hasResult(), keepCount);
+  }
+
+  /** Records the end of an overdue closing as the close time of a daily cut-off. */
+  static Cutoff markIfOverdue(Cutoff cutoff, long now) {
+    return cutoff.isDaily()
+            && cutoff.storedState() == Cutoff.State.CLOSED
+            && now - cutoff.closeTime() >= OVERDUE_SECONDS
+        ? cutoff.withCloseTime(now)
+        : cutoff;
+  }
+
+  private boolean wasOverdue(Cutoff cutoff) {
+    return cutoff.storedState() == Cutoff.State.CLOSED
+        && cutoff.closeTime() - cutoff.time() >= schedule.closeAfterSeconds() + OVERDUE_SECONDS;
+  }
+
+  /**
+   * After an outage, several cut-offs close within seconds. They all stay for {@link
+   * #OVERDUE_SECONDS}, to be exported, unless unclosed cut-offs need the space of the oldest.
+   */
+  private int countRetained(CutoffList current, Predicate<Cutoff> isClosed) {
+    long now = reports.getMedianClock();
+    List<Cutoff> closed = findPastCutoffs(current, isClosed);
+    if (closed.stream()
+        .noneMatch(it -> wasOverdue(it) && Math.abs(now - it.closeTime()) < OVERDUE_SECONDS)) {
+      return schedule.keepCount();
+    }
+    long closingCount =
+        current.cutoffs().stream().filter(it -> it.storedState() == Cutoff.State.CLOSING).count();
+    long copyCount = PeakDemand.countPendingCopies(current, now, Math.max(1, closingCount));
+    return Math.max(
+        schedule.keepCount(), closed.size() - (reports.lacksCapacity(copyCount) ? 1 : 0));
+  }
+
+  /**
+   * Of the cut-offs that were overdue only by clocks that were ahead, the surplus is listed again.
+   */
+  private CutoffList dropPrematureCutoffs(CutoffList current) {
+    long now = reports.getMedianClock();
+    List<Cutoff> closed =
+        current.cutoffs().stream()
+            .filter(it -> it.isDaily() && it.storedState() == Cutoff.State.CLOSED)
+            .toList();
+    List<Cutoff> surplus = closed.subList(0, Math.max(0, closed.size() - schedule.keepCount()));
+    return current.removeCutoffs(
+        it -> now != 0 && it.time() > now && wasOverdue(it) && surplus.contains(it));
   }
 
   private CutoffList dropOldest(CutoffList current, Predicate<Cutoff> filter, int keepCount) {

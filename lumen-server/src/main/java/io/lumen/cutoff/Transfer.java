@@ -113,6 +113,15 @@ final class Transfer {
     return kind == Kind.REFRESH_OPEN && !hasFinishedPass && (fetch == null || !fetch.isOverdue());
   }
 
+  /** Returns whether this home, whose live records count already, still needs its pages. */
+  boolean isDeficit() {
+    return !isRequired
+        && !pendingPartitions.isEmpty()
+        && (kind == Kind.REFRESH_OPEN
+            ? local.hasOpenSpace() && !hasAllAnswersLive()
+            : local.cutoff.hasResult());
+  }
+
   /** Returns the homes whose overdue pages delay a closing. A copy needs no particular DOWN one. */
   List<Member> findAwaitedHomes() {
     if (fetch == null || kind.fillsOpenSpace() || !local.cutoff.isUnclosed()) {
@@ -346,7 +355,7 @@ final class Transfer {
                 Priority.CATCH_UP,
                 current.request.maxBytes(),
                 latencyNanos,
-                context.committer.getIntervalNanos());
+                current.findMaxRoundTripNanos() + context.committer.getIntervalNanos());
     context.scheduler.schedule(delayNanos, this::requestPages);
   }
 }

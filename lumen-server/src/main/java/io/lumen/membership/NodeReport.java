@@ -24,6 +24,9 @@ public record NodeReport(
     List<Long> pausedDiskIds,
     DataPathReport dataPath,
     @Nullable TimingReport timing) {
+  /** Begins the activity of such a node, because release 0.4.0 rejects a further field. */
+  public static final String CUTOFF_DEFICIT_PREFIX = "lacking records of cut-offs; ";
+
   private static final int MAX_ACTIVITY_LENGTH = 180;
   private static final int MAX_ACTIVITY_BYTES = 2 * MAX_ACTIVITY_LENGTH;
   private static final int MAX_PAUSED_COUNT = 8;
@@ -42,6 +45,13 @@ public record NodeReport(
       activity = activity.substring(0, activity.length() - 1);
     }
     pausedDiskIds = pausedDiskIds.stream().limit(MAX_PAUSED_COUNT).toList();
+  }
+
+  /**
+   * Returns whether the node has yet to copy a closed cut-off, or the other homes' open answers.
+   */
+  public boolean lacksCutoffRecords() {
+    return activity.startsWith(CUTOFF_DEFICIT_PREFIX);
   }
 
   static NodeReport decode(ByteSource source, boolean hasTiming) {

@@ -381,7 +381,7 @@ public final class Node implements StatusSource {
     }
     links.tick(nowNanos);
     verifyDisk();
-    ringChanger.tick(nowNanos);
+    ringChanger.tick(nowNanos, voting.isVerified());
     repair.tick(nowNanos);
     if (voting.isVotingEverywhere()) {
       inactiveHomes.storeVoteCounts(healthChecks.getNetworkCheck().findUnreachableCoReplicas());
@@ -541,6 +541,11 @@ public final class Node implements StatusSource {
   @Override
   public boolean hasRefreshed() {
     return lifecycle.hasRefreshed();
+  }
+
+  @Override
+  public boolean lacksCutoffRecords() {
+    return isVoting() && cutoffs.lacksRecords();
   }
 
   @Override

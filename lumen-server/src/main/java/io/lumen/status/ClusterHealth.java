@@ -151,6 +151,11 @@ public final class ClusterHealth {
     return canVote(node) && node.problems().stream().noneMatch(Problem::preventsReadiness);
   }
 
+  boolean lacksCutoffRecords(NodeInfo node) {
+    NodeReport report = findReport(node);
+    return report != null && report.lacksCutoffRecords();
+  }
+
   /** Returns why the node is not ready, or null if it is. */
   @Nullable String findNotReadyReason(NodeInfo node) {
     NodeReport report = findReport(node);
@@ -318,7 +323,8 @@ public final class ClusterHealth {
         int count = countPartitions(set);
         int unhealthyMask =
             ReplicaSet.OLD_HOME_MASK
-                & ~findHomeMask(set, it -> isHealthy(it) && !isCutOff(set, it));
+                & ~findHomeMask(
+                    set, it -> isHealthy(it) && !isCutOff(set, it) && !lacksCutoffRecords(it));
         availableCount += count;
         healthyCount += unhealthyMask == 0 ? count : 0;
         fullCount += isFull(set) ? count : 0;

@@ -77,8 +77,8 @@ final class CutoffStatus {
                     .reduce(0, Math::max)),
         Metric.createGauge(
             prefix + "_closing_ratio",
-            "The share of this node's partitions whose result it has; 1 if no cut-off is closing.",
-            findUsages(Cutoff.State.CLOSING)
+            "The share of this node's partitions whose result it has, of the closing or closed cut-off with the lowest; 1 without any.",
+            Stream.concat(findUsages(Cutoff.State.CLOSING), findUsages(Cutoff.State.CLOSED))
                 .mapToDouble(CutoffUsage::resultFraction)
                 .min()
                 .orElse(1)),

@@ -58,7 +58,8 @@ final class NodeReporter {
     CatchUpProgress progress = node.getCatchUpProgress();
     return new NodeReport(
         node.hasStarted(),
-        node.hasStarted() ? node.getActivity() : node.describeStartup(),
+        (node.lacksCutoffRecords() ? NodeReport.CUTOFF_DEFICIT_PREFIX : "")
+            + (node.hasStarted() ? node.getActivity() : node.describeStartup()),
         progress.getPendingPartitionCount(),
         new NodeReport.Usage(
             store.getRecordCount(),

@@ -240,6 +240,7 @@ public final class StatusJson {
     String notReadyReason = health.findNotReadyReason(info);
     json.writeBooleanField("ready", notReadyReason == null);
     json.writeStringField("not_ready_reason", notReadyReason);
+    json.writeBooleanField("lacks_cutoff_records", health.lacksCutoffRecords(info));
     int partitionCount = partitionCounts.getOrDefault(info.diskId(), 0);
     json.writeNumberField("partition_count", partitionCount);
     json.writeNumberField("share", partitionCount / (double) Partitions.COUNT);

@@ -29,6 +29,9 @@ public interface StatusSource {
   /** Returns whether this node votes, and has the other homes' answers for the open cut-offs. */
   boolean hasRefreshed();
 
+  /** Returns whether it votes, but lacks a closed cut-off or open answers. It may be ready. */
+  boolean lacksCutoffRecords();
+
   /** Returns whether it has also kept up with its co-replicas since it began to vote. */
   boolean hasStarted();
 

@@ -168,6 +168,7 @@ public final class StopCheck implements JsonWriter {
     Member member = health.findMember(home);
     if (!health.canVote(home)
         || home.state() == NodeState.SLOW
+        || report.lacksCutoffRecords()
         || !(report.hasStarted() || (member != null && member.isJoining()))) {
       return report.activity();
     }

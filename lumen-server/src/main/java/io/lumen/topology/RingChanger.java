@@ -144,7 +144,7 @@ public final class RingChanger {
     reportPlan(Plan.NONE, ringSinceNanos);
   }
 
-  public void tick(long nowNanos) {
+  public void tick(long nowNanos, boolean isVerified) {
     copyChecker.tick();
     copyChecks.removeUnusedEntries(nowNanos);
     requests.expireRequests(nowNanos);
@@ -154,6 +154,7 @@ public final class RingChanger {
     if (ring == null) {
       return;
     }
+    cutoffs.recordAvailability(ring, isVerified);
     if (nowNanos - evictions.getLastSampleNanos() >= EvictionPolicy.SAMPLE_INTERVAL_NANOS) {
       evictions.recordSample(
           ring, context.directory.getView(), nowNanos, context.scheduler.getUnixMillis());

@@ -625,6 +625,7 @@ components:
               remedy: {type: string}
         partition_count: {type: integer, description: The partitions of which it is a home.}
         not_ready_reason: {type: string, nullable: true}
+        lacks_cutoff_records: {type: boolean, description: "It votes, but has yet to copy records of a cut-off."}
         responsive: {type: boolean, description: "If false, the next nine fields are null."}
         activity: {type: string, nullable: true}
         pending_partitions: {type: integer, nullable: true, description: The remaining work of its catch-up or copy.}

@@ -16,6 +16,17 @@ import org.junit.jupiter.api.Test;
 
 class VerifyCommandTest {
   @Test
+  void findsTheHomesThatLackACutoff() throws Exception {
+    String status =
+        """
+        {"nodes": [{"name": "a", "lacks_cutoff_records": false},
+                   {"name": "b", "lacks_cutoff_records": true}, {"name": "c"}]}
+        """;
+
+    assertThat(VerifyCommand.findHomesLackingCutoffs(status)).containsExactly("b");
+  }
+
+  @Test
   void printsTheGenerationOfEachHome() {
     Map<Member, KeyVersion> versions = new LinkedHashMap<>();
     versions.put(new Member("a", "r0", 1), new KeyVersion(1_700_000_000_000L, 5, false));

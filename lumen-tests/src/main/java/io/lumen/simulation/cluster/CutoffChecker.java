@@ -1,12 +1,21 @@
 package io.lumen.simulation.cluster;
 
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.lumen.client.RecordList;
+import io.lumen.peer.NodeContext;
+import io.lumen.protocol.ByteSource;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyVersion;
 import io.lumen.protocol.Partitions;
 import io.lumen.protocol.Records;
 import io.lumen.protocol.Versions;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffList;
+import io.lumen.ring.CutoffRequest;
 import io.lumen.ring.CutoffSchedule;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
@@ -26,7 +35,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Checks C1 to C5 for the cut-offs of the rings that nodes adopt, and for what is read of them. Its
+ * Checks C1 to C6 for the cut-offs of the rings that nodes adopt, and for what is read of them. Its
  * exceptions are those of docs/known-issues.md, and of "Failures" in docs/operations/billing.md.
  */
 final class CutoffChecker implements NodeListener {
@@ -45,13 +54,23 @@ final class CutoffChecker implements NodeListener {
   private static final class History {
     long listingNanos = Long.MAX_VALUE;
     long closingStartNanos = Long.MAX_VALUE;
+    boolean wasCloseRequested;
     boolean wasClosed;
     boolean hasFailed;
     final Set<Long> abstainingDiskIds = new HashSet<>();
     final Map<Meter, Answer> answers = new HashMap<>();
   }
 
+  /** A run of a node, as of its latest task. Its age includes the forward steps of its clock. */
+  private static final class Run {
+    long nanos;
+    long unixMillis;
+    long maxUnixMillis;
+    long ageNanos;
+  }
+
   private final SimulatedCluster cluster;
+  private final Map<Long, Run> runsById = new HashMap<>();
   private final Map<Long, History> historiesByTime = new HashMap<>();
   private final Map<SimulatedNode, Ring> checkedRings = new HashMap<>();
   private final CutoffValues values = new CutoffValues(historiesByTime.keySet());
@@ -68,6 +87,7 @@ final class CutoffChecker implements NodeListener {
   @Override
   @SuppressWarnings("ReferenceEquality") // Rings are immutable, and each instance is checked once.
   public void onTask(SimulatedNode node) {
+    recordRun(node.getContext());
     boolean hasNewHook = values.observeHook(node);
     Ring ring = node.getRing();
     if (ring != null && (checkedRings.put(node, ring) != ring || hasNewHook)) {
@@ -75,6 +95,37 @@ final class CutoffChecker implements NodeListener {
       ring.getCutoffs().cutoffs().forEach(cutoff -> checkEntry(node, cutoff));
       checkFutureDays(ring.getCutoffs());
     }
+  }
+
+  private void recordRun(NodeContext context) {
+    long nanos = context.scheduler.getNanos();
+    long unixMillis = context.scheduler.getUnixMillis();
+    Run run = runsById.computeIfAbsent(context.runId, _ -> new Run());
+    if (run.unixMillis != 0) {
+      run.ageNanos +=
+          Math.max(nanos - run.nanos, MILLISECONDS.toNanos(unixMillis - run.unixMillis));
+    }
+    run.nanos = nanos;
+    run.unixMillis = unixMillis;
+    run.maxUnixMillis = Math.max(run.maxUnixMillis, cluster.getLatestUnixMillis());
+  }
+
+  @Override
+  public void onRequest(SimulatedNode node, long senderDiskId, Frame frame) {
+    if (frame.type() == FrameType.CHANGE_CUTOFFS) {
+      CutoffRequest request = CutoffRequest.decode(new ByteSource(frame.body()));
+      if (request.kind() == CutoffRequest.Kind.CLOSE) {
+        getHistory(request.time()).wasCloseRequested = true;
+      }
+    }
+  }
+
+  /** Returns whether a node that ran at or after the close time had run for the whole delay. */
+  private boolean hasRunForDelay(Cutoff cutoff) {
+    long delaySeconds = Math.min(cutoff.closeTime() - cutoff.time(), HOURS.toSeconds(1));
+    return runsById.values().stream()
+        .filter(run -> run.maxUnixMillis / 1000 + 1 >= cutoff.closeTime())
+        .anyMatch(run -> NANOSECONDS.toSeconds(run.ageNanos) + 1 >= delaySeconds);
   }
 
   /** The schedule lists no time twice, so each listed time must stay until it has passed. */
@@ -120,6 +171,10 @@ final class CutoffChecker implements NodeListener {
         Invariant.C1.check(
             cluster.getLatestUnixMillis() / 1000 > cutoff.time(),
             "the closing began before its time: %s",
+            cutoff);
+        Invariant.C6.check(
+            history.wasCloseRequested || hasRunForDelay(cutoff),
+            "no node has run for the delay of %s",
             cutoff);
         history.closingStartNanos =
             Math.min(history.closingStartNanos, cluster.getSimulation().getNanos());

@@ -24,6 +24,7 @@ public enum Invariant {
   C3("a cut-off is read only once it is closed, and always with the same result"),
   C4("a cut-off fails only if it cannot be kept"),
   C5("every day of a schedule gets its cut-off"),
+  C6("a restart of all nodes shortens no delay of an unrequested closing"),
   SAVED_VALUE("no other value of a version replaces the SAVED one, or is read"),
   REPLACEMENT("a home that keeps failing to store its copies is evicted on time"),
   THIRD_COPY("a healthy home gets every copy without repair"),

@@ -6,9 +6,11 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.Cutoff;
 import io.lumen.ring.CutoffRequest.Kind;
+import io.lumen.simulation.FrameRule;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -42,6 +44,60 @@ class CutoffClockTest {
     script.advanceWallClock(1);
     script.writeKeys(100, 2, "after");
     script.runUntil(() -> script.hasState(Cutoff.State.CLOSED));
+    assertThat(script.scan("*")).isEqualTo(expected);
+  }
+
+  @Test
+  void homeVotesAgainOnceItsClockAndItsRecordsAreCorrected() {
+    script.c.setClockOffsetMillis(CLOCK_OFFSET_MILLIS);
+    script.time += 1800;
+    script.writeKeys(100, 1, "wrong time");
+    List<FrameRule> rules = script.holds.drop(script.c, FrameType.INSPECT);
+    assertThat(script.requestSchedule(3600, 1)).isEmpty();
+    script.runFor(5000);
+    assertThat(script.c.getNode().getCutoffs().measureUsage().getFirst().abstentionCause())
+        .contains("later reading");
+    script.c.setClockOffsetMillis(0);
+    script.holds.release(rules);
+    Map<String, String> expected = script.writeKeys(100, 2, "before");
+    script.runFor(60_000);
+
+    script.advanceWallClock(1);
+    script.writeKeys(100, 3, "after");
+    script.replaceDisk(script.a);
+    script.closeCutoff();
+
+    assertThat(script.scan("*")).isEqualTo(expected);
+  }
+
+  /** The step counts as an outage, which postpones each closing by its delay. */
+  @Test
+  void clocksThatAreBrieflyAheadCloseNoCutoffWithADelay() {
+    script.time += 1800;
+    assertThat(script.requestSchedule(3600, 1)).isEmpty();
+    script.runFor(5000);
+    script.cluster.getNodes().forEach(it -> it.setClockOffsetMillis(DAYS.toMillis(4)));
+    script.runFor(30_000);
+    script.cluster.getNodes().forEach(it -> it.setClockOffsetMillis(0));
+    script.runFor(15_000);
+
+    assertThat(script.cluster.getRings().getRingsFrom(1))
+        .flatMap(ring -> ring.getCutoffs().cutoffs())
+        .noneMatch(Cutoff::hasResult);
+  }
+
+  @Test
+  void clocksThatAreAheadDisplaceNoKeptCutoff() {
+    script.time += 1800;
+    assertThat(script.requestSchedule(0, 1)).isEmpty();
+    Map<String, String> expected = script.writeKeys(100, 1, "before");
+    script.advanceWallClock(1);
+    script.runUntil(() -> script.hasState(Cutoff.State.CLOSED));
+    script.cluster.getNodes().forEach(it -> it.setClockOffsetMillis(DAYS.toMillis(4)));
+    script.runFor(30_000);
+    script.cluster.getNodes().forEach(it -> it.setClockOffsetMillis(0));
+    script.runFor(15_000);
+
     assertThat(script.scan("*")).isEqualTo(expected);
   }
 

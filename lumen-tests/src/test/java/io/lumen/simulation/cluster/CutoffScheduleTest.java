@@ -110,7 +110,13 @@ class CutoffScheduleTest {
 
   private Runnable stopAllNodes() {
     cluster.getNodes().forEach(SimulatedNode::powerOff);
-    return () -> cluster.getNodes().forEach(SimulatedNode::start);
+    return () -> {
+      cluster.getNodes().forEach(SimulatedNode::start);
+      cluster.waitUntilStable();
+      script.runFor(2000);
+      // The closing delay runs again after an outage.
+      script.advanceWallClock(script.getNow() - script.time + HOURS.toSeconds(1));
+    };
   }
 
   private Runnable stopFirstProposer() {

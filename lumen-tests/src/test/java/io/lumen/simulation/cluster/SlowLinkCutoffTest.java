@@ -1,10 +1,15 @@
 package io.lumen.simulation.cluster;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.ring.Cutoff;
+import io.lumen.ring.CutoffRequest;
+import io.lumen.simulation.NetworkConditions;
 import io.lumen.simulation.SimulatedDisk;
 import io.lumen.storage.StorageConfig;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,9 +23,7 @@ class SlowLinkCutoffTest {
   private static final StorageConfig STORAGE_CONFIG =
       new StorageConfig(256 << 20, 16 << 10, false, 4 << 20, 4 << 20, 8 << 20, false);
 
-  @ParameterizedTest(name = "cutoffCount={0}")
-  @ValueSource(ints = {2, 11})
-  void replacementReceivesEachPageOnce(int cutoffCount) {
+  private static CutoffScript startCluster() {
     var script = new CutoffScript();
     for (SimulatedNode node : script.cluster.getNodes()) {
       node.setStorageConfig(STORAGE_CONFIG);
@@ -28,6 +31,44 @@ class SlowLinkCutoffTest {
       node.start();
       script.cluster.waitUntilStable();
     }
+    return script;
+  }
+
+  /**
+   * The time is simulated. A round trip of 300 ms exceeds the target latency of a page. Each home
+   * is a reader, whichever end has opened a connection.
+   */
+  @Test
+  void pagesGrowOnALongRoundTrip() {
+    CutoffScript script = startCluster();
+    script.writeKeys(TOTAL_RECORD_COUNT, 1, "x".repeat(VALUE_BYTES));
+    long delayNanos = MILLISECONDS.toNanos(150);
+    script
+        .cluster
+        .getNetwork()
+        .setConditions(NetworkConditions.HEALTHY.withDelay(delayNanos, delayNanos));
+    script.cluster.getNodes().forEach(SimulatedNode::kill);
+    script.cluster.getNodes().forEach(SimulatedNode::start);
+    script.cluster.waitUntilStable();
+    script.time = script.getNow() + 30;
+    script.createCutoff();
+    script.runPastTime();
+    var _ = script.startRequest(CutoffRequest.Kind.CLOSE);
+    script.runUntil(() -> script.hasState(Cutoff.State.CLOSING));
+    long startNanos = script.cluster.getSimulation().getNanos();
+
+    script.runUntil(
+        () -> script.cluster.getNodes().stream().allMatch(it -> script.getResultFraction(it) == 1));
+
+    long roundTripCount =
+        (script.cluster.getSimulation().getNanos() - startNanos) / (2 * delayNanos);
+    assertThat(roundTripCount).isLessThan(25);
+  }
+
+  @ParameterizedTest(name = "cutoffCount={0}")
+  @ValueSource(ints = {2, 11})
+  void replacementReceivesEachPageOnce(int cutoffCount) {
+    CutoffScript script = startCluster();
     script.writeKeys(TOTAL_RECORD_COUNT / (1 + cutoffCount), 1, "x".repeat(VALUE_BYTES));
     for (int index = 0; index < cutoffCount; index++) {
       script.time = script.getNow() + 20;
