@@ -74,7 +74,7 @@ public final class StartupCheck {
     }
     // A newer ring may name further witnesses, such as a new home that copied from this disk.
     ringCurrentNanos = links.isRingOutdated() ? ringCurrentNanos : nowNanos;
-    if (!pollWitnesses(witnessDiskIds)
+    if (!pollWitnesses(witnessDiskIds, true)
         || (links.isRingOutdated() && nowNanos - ringCurrentNanos < WITNESS_TIMEOUT_NANOS)) {
       return;
     }
@@ -102,6 +102,11 @@ public final class StartupCheck {
    * before it joins.
    */
   public boolean pollWitnesses(Set<Long> homeDiskIds) {
+    // A member's own check has other witnesses, whose timeouts must continue.
+    return pollWitnesses(homeDiskIds, context.currentRing.findSelf() == null);
+  }
+
+  private boolean pollWitnesses(Set<Long> homeDiskIds, boolean discardsOtherTimes) {
     long nowNanos = context.scheduler.getNanos();
     long pollGapNanos = nowNanos - lastPollNanos;
     if (pollGapNanos > MAX_POLL_GAP_NANOS) {
@@ -119,7 +124,9 @@ public final class StartupCheck {
     long elapsedNanos = hasHomeAnswered && hadHomeAtLastPoll ? pollGapNanos : 0;
     hadHomeAtLastPoll = hasHomeAnswered;
     diskIds.removeAll(answeredDiskIds);
-    silentNanos.keySet().retainAll(diskIds);
+    if (discardsOtherTimes) {
+      silentNanos.keySet().retainAll(diskIds);
+    }
     boolean isComplete = hasHomeAnswered;
     for (long diskId : diskIds) {
       isComplete &=

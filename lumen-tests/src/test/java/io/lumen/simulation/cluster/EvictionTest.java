@@ -128,6 +128,22 @@ class EvictionTest extends RawRecordFixture {
     assertThat(getRing().findMember(maintainedNode.getName())).isNotNull();
   }
 
+  @Test
+  void receiverThatRestartsBesideADeadCoReplicaVotesDuringItsCopyChecks() {
+    startCluster(1, 9, SETTINGS);
+    SimulatedNode receiver = getNode(5);
+    cluster.getNode(getRing().findCoReplicas(receiver.getDiskId()).iterator().next()).kill();
+    getNode(8).kill();
+    receiver.kill();
+    cluster.getOperator().remove(getNode(8));
+    getNode(2).kill();
+    runForSeconds(3);
+
+    receiver.start();
+
+    assertWithinSeconds(20, receiver::isVoting);
+  }
+
   /** Nodes 0 to 2 are the proposers. */
   @ParameterizedTest
   @CsvSource({"5,5,5", "0,1,2"})
