@@ -30,7 +30,8 @@ At feature level 5, a `SUPERSEDED` vote has a 31-bit fingerprint of the stored r
 
 ## What remains
 
-Another writer saves `2 y` after the cover, and 5 reaches a home before `2 x`, by a hedge, a resend or a write-back. The test is `WriteChainTest.infersSavedForAnOvertakenWriteWhoseVersionAnotherWriterHasSaved`.
+Another writer saves `2 y` after the cover, and 5 reaches a home before `2 x`, by a hedge, a resend or a write-back. A node has one chain for all its connections, so 5 may come from another one.
+The simulator had excused only the same connection, and so reported that case in 1 of 500 seeds (810109); it now takes the router. The test is `WriteChainTest.infersSavedForAnOvertakenWriteWhoseVersionAnotherWriterHasSaved`.
 
 While homes keep only a key's highest version, no rule is exact. Compare two executions, in which the homes apply `2 x` and 5, the replies are lost, and the client sends both again:
 

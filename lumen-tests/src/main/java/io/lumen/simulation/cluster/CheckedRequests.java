@@ -190,7 +190,7 @@ public final class CheckedRequests {
       this.gateway = gateway;
       rows.forEach(row -> row.addTo(records));
       versions = rows.stream().map(Version.Row::version).toList();
-      attempts = rows.stream().map(row -> new WriteAttempt(sender, row)).toList();
+      attempts = rows.stream().map(row -> new WriteAttempt(gateway, sender, row)).toList();
       request = cluster.getAvailability().beginWrite(gateway, records);
       cluster.trace("%s writes %s", gateway, versions);
     }
@@ -316,6 +316,7 @@ public final class CheckedRequests {
   }
 
   private final class WriteAttempt {
+    final Gateway gateway;
     final Object sender;
     final Version.Row row;
     final Version version;
@@ -327,14 +328,15 @@ public final class CheckedRequests {
     final int epochAtStart = cluster.getRings().getLatest().getEpoch();
     final boolean isCertainConflict;
 
-    WriteAttempt(Object sender, Version.Row row) {
+    WriteAttempt(Gateway gateway, Object sender, Version.Row row) {
       this.row = row;
       version = row.version();
       long minTime = row.resolveTime(cluster.getEarliestUnixMillis());
       version.minTime = Math.min(version.minTime, minTime);
       version.mayHaveEarlierTime |= minTime < version.foreignReceiveTime;
       this.sender = sender;
-      version.recordAttempt(sender, attemptIndex);
+      this.gateway = gateway;
+      version.recordAttempt(gateway, sender, attemptIndex);
       cluster.getSavedValues().recordAttempt(version);
       KeyVersion acknowledged = version.meter.getAcknowledgedVersion();
       storedAtStart = Meter.chooseHigher(acknowledged, version.meter.getReadVersion());
@@ -400,13 +402,14 @@ public final class CheckedRequests {
           "%s is SAVED, but all homes held another value",
           version);
       version.savedNanos = Math.min(version.savedNanos, cluster.getSimulation().getNanos());
-      // A router infers SAVED only for a write that a later one of the same sender may have passed.
+      // A router infers SAVED only for a write that a later one of any of its senders may have
+      // passed.
       version.isSavedByVote |=
           version.meter.versions.stream()
               .noneMatch(
                   it ->
                       it.keyVersion.isAbove(version.keyVersion)
-                          && it.hasAttemptAfter(sender, attemptIndex));
+                          && it.hasAttemptAfter(gateway, attemptIndex));
       cluster.getSavedValues().checkValues(version);
     }
 

@@ -60,7 +60,7 @@ public final class Version {
   /** When an attempt first ended as SAVED. */
   long savedNanos = Long.MAX_VALUE;
 
-  /** Whether an attempt ended as SAVED before its sender wrote a higher version. */
+  /** Whether an attempt ended as SAVED before its router wrote a higher version. */
   boolean isSavedByVote;
 
   /** Whether a read has returned it, or two homes hold it at the end. */
@@ -78,7 +78,7 @@ public final class Version {
   private @Nullable Object onlySender;
 
   private long firstAttemptIndex;
-  private final Map<@Nullable Object, Long> lastAttemptIndexesBySender = new HashMap<>();
+  private final Map<@Nullable Gateway, Long> lastAttemptIndexesByGateway = new HashMap<>();
 
   Version(Meter meter, KeyVersion keyVersion, byte[] value) {
     this.meter = meter;
@@ -100,8 +100,8 @@ public final class Version {
   }
 
   /** {@code attemptIndex} rises with each attempt of any version. */
-  void recordAttempt(@Nullable Object sender, long attemptIndex) {
-    lastAttemptIndexesBySender.put(sender, attemptIndex);
+  void recordAttempt(@Nullable Gateway gateway, @Nullable Object sender, long attemptIndex) {
+    lastAttemptIndexesByGateway.put(gateway, attemptIndex);
     if (attemptCount++ == 0) {
       onlySender = sender;
       firstAttemptIndex = attemptIndex;
@@ -115,9 +115,9 @@ public final class Version {
     return sender.equals(onlySender) && firstAttemptIndex > attemptIndex;
   }
 
-  /** Returns whether any attempt was passed to {@code sender} after {@code attemptIndex}. */
-  boolean hasAttemptAfter(Object sender, long attemptIndex) {
-    return lastAttemptIndexesBySender.getOrDefault(sender, Long.MIN_VALUE) > attemptIndex;
+  /** Returns whether any attempt was passed to {@code gateway} after {@code attemptIndex}. */
+  boolean hasAttemptAfter(Gateway gateway, long attemptIndex) {
+    return lastAttemptIndexesByGateway.getOrDefault(gateway, Long.MIN_VALUE) > attemptIndex;
   }
 
   /** Returns whether any attempt to write this version was, or still may be, applied. */
@@ -142,7 +142,7 @@ public final class Version {
 
   /** Adds this version to a write whose outcome is not checked. */
   public void addUncheckedAttempt(RecordList records) {
-    recordAttempt(null, 0);
+    recordAttempt(null, null, 0);
     minTime = 0;
     toRow().addTo(records);
   }
