@@ -101,7 +101,9 @@ public final class NetworkCheck {
     Set<Long> targets = selectTargets();
     paths.keySet().retainAll(targets);
     for (long diskId : targets) {
-      paths.computeIfAbsent(diskId, _ -> new PeerPath(diskId, membership, links)).startRound();
+      paths
+          .computeIfAbsent(diskId, _ -> new PeerPath(diskId, membership, links))
+          .startRound(context.getDiskId());
     }
   }
 

@@ -23,6 +23,9 @@ final class PeerPath {
   /** Larger than a jumbo frame, so that the probe fills a packet of any usual MTU. */
   private static final ByteBuffer PADDING = ByteBuffer.allocate(10 << 10);
 
+  /** The padding of two paths is 10 kB/s, which would take all of a link that delays it. */
+  private static final int UNPADDED_PROBE_COUNT = 10;
+
   /** An attempt of this age has connected, and is stalled in a handshake. */
   private static final long STALLED_HANDSHAKE_NANOS = 5 * Network.CONNECT_TIMEOUT_NANOS;
 
@@ -43,6 +46,7 @@ final class PeerPath {
   private int udpFailureCount;
   private int unansweredRoundCount;
   private boolean isProbeOverdue;
+  private int remainingUnpaddedCount;
   private long receivedRequestCount;
   private int remainingCongestedRoundCount;
   private int silentRoundCount;
@@ -62,18 +66,39 @@ final class PeerPath {
     connectionNumberBeforeFailure = links.getLink(diskId).getConnectionNumber();
   }
 
-  void startRound() {
+  /** Between two voting nodes, every probe is padded, so that no verdict on them is delayed. */
+  void startRound(long localDiskId) {
+    if (isVoting(localDiskId) && isVoting(diskId)) {
+      remainingUnpaddedCount = 0;
+    }
     wasAnswered = false;
     isProbeOverdue = isProbing;
     if (!isProbing && links.checkReachable(diskId)) {
       isProbing = true;
-      links.call(diskId, FrameType.CHECK_PATH, PADDING.duplicate(), (_, reply) -> onReply(reply));
+      int bodyBytes = remainingUnpaddedCount > 0 ? Integer.BYTES : PADDING.capacity();
+      links.call(
+          diskId,
+          FrameType.CHECK_PATH,
+          PADDING.duplicate().limit(bodyBytes),
+          (_, reply) -> onReply(reply));
     }
+  }
+
+  private boolean isVoting(long nodeDiskId) {
+    NodeInfo node = membership.getView().find(nodeDiskId);
+    return node != null && node.voting();
   }
 
   private void onReply(@Nullable Frame reply) {
     isProbing = false;
-    if (reply != null && reply.status() == Status.OK) {
+    if (reply == null) {
+      remainingUnpaddedCount = 0;
+    } else if (reply.status() == Status.OK) {
+      if (remainingUnpaddedCount > 0) {
+        remainingUnpaddedCount--;
+      } else if (isProbeOverdue) {
+        remainingUnpaddedCount = UNPADDED_PROBE_COUNT;
+      }
       previousDeliveredDatagramCount = deliveredDatagramCount;
       var source = new ByteSource(reply.body());
       deliveredDatagramCount = source.getLong();

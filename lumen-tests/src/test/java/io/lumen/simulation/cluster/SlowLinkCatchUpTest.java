@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.client.RecordList;
 import io.lumen.storage.StorageConfig;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,6 +21,30 @@ class SlowLinkCatchUpTest extends RawRecordFixture {
   @ParameterizedTest
   @CsvSource({"60000, 30", "7000, 2"})
   void stepsStayWithinTheRequestTimeout(long linkBytesPerSecond, int batchCount) {
+    SimulatedNode receiver = restartOnSlowLink(linkBytesPerSecond, batchCount);
+
+    assertWithinSeconds(600, receiver::isVoting);
+    assertThat(receiver.getContext().store.getRecordCount())
+        .isEqualTo((long) batchCount * BATCH_SIZE);
+  }
+
+  /** The records take 80 s of this link. Padded probes in every round would fill it. */
+  @Test
+  void pathProbesLeaveTheLinkToTheCatchUp() {
+    assertWithinSeconds(320, restartOnSlowLink(6000, 2)::isVoting);
+  }
+
+  /** An open bug: the first padded probes time out, and each closes its connection. */
+  @Test
+  void catchUpKeepsTimingOutIfTheLinkCannotCarryOnePathProbe() {
+    SimulatedNode receiver = restartOnSlowLink(2000, 1);
+
+    runForSeconds(600);
+
+    assertThat(receiver.isVoting()).isFalse();
+  }
+
+  private SimulatedNode restartOnSlowLink(long linkBytesPerSecond, int batchCount) {
     startCluster(3);
     restartNodesWith(STORAGE_CONFIG);
     SimulatedNode receiver = getNode(2);
@@ -35,9 +60,6 @@ class SlowLinkCatchUpTest extends RawRecordFixture {
 
     receiver.setLinkBandwidth(linkBytesPerSecond);
     receiver.start();
-
-    assertWithinSeconds(600, receiver::isVoting);
-    assertThat(receiver.getContext().store.getRecordCount())
-        .isEqualTo((long) batchCount * BATCH_SIZE);
+    return receiver;
   }
 }
