@@ -81,3 +81,19 @@ although they had connected to idle nodes. **The number of clients does not tell
 
 **What remains.** Simulated handshakes are free, so those tests cover clients that connect to nodes with spare CPU. Clients that meet a backlog still defer, and miss the limits (`OpenOverloadBugsTest`). In a larger cluster, a stalled home still costs
 a new client up to 2 s: a client that is short of CPU sees every home as stalled, so an earlier link is not safe without a run on many machines.
+
+## Clients of one seed
+
+The load of `OpenOverloadBugsTest.clientsThatDeferTheirLinksGetLessGoodput` gives all 200 clients the same first seed. A Java client shuffles its seeds, so that is the case of a single seed.
+Other plans were tried on it (`lumen-experiments/patches/deferred-link-variants.patch`). The nodes have 1% of a CPU from second 0 on, so 200 handshakes are 14 s of a node's time.
+The table has the writes' goodput from second 3 to second 20, and to second 60, as a part of the offered rate, for one seed of the simulator.
+
+| Plan | One seed | All three nodes as seeds |
+|---|---|---|
+| Shipped | 35%; 60% | **89%; 94%** |
+| Every link at once | 32%; 62% | 22%; 70% |
+| No further link unless the first home fails | 19%; 21% | 89%; 96% |
+| One further link, to a random home, once the seed is the only busy one | 18%; 51% | Not run |
+
+**None was kept.** One coordinator serves a fifth of that load, and the other links take the two other nodes about 30 s in any order. With the last plan, all 600 connections were still opened; what asked for them was not traced.
+A wrong lead: with the limit only from second 3 on, as in the test, "every link at once" had 82%, because its handshakes were then free. So the remedy is to name all nodes as seeds, which the test's second control shows.

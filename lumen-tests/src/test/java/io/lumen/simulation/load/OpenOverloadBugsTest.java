@@ -28,9 +28,12 @@ class OpenOverloadBugsTest {
   /** The load and the limit of {@link ManyClientsOverloadTest}'s case with small reads. */
   @Test
   void clientsThatDeferTheirLinksGetLessGoodput() {
-    assertThat(measureGoodputOfTlsClients(200)).isLessThan(0.6 * WRITE_RATE);
-    assertThat(measureGoodputOfTlsClients(0))
+    assertThat(measureGoodputOfTlsClients(200, false)).isLessThan(0.6 * WRITE_RATE);
+    assertThat(measureGoodputOfTlsClients(0, false))
         .as("control")
+        .isGreaterThanOrEqualTo(0.6 * WRITE_RATE);
+    assertThat(measureGoodputOfTlsClients(200, true))
+        .as("control with all nodes as seeds")
         .isGreaterThanOrEqualTo(0.6 * WRITE_RATE);
   }
 
@@ -46,11 +49,15 @@ class OpenOverloadBugsTest {
     assertThat(countColdStartFailures(false, WARM_CPU_SHARE)).as("control").isZero();
   }
 
-  private static double measureGoodputOfTlsClients(int inboundHandshakeCount) {
+  private static double measureGoodputOfTlsClients(
+      int inboundHandshakeCount, boolean usesAllSeeds) {
     var scenario = new LoadScenario(1, 3, 10);
     var keys = new LoadKeys(50_000, _ -> true);
     scenario.getCluster().setMinDeferralClientCount(RouterConfig.MANY_CLIENTS);
     scenario.getCluster().setInboundHandshakeCount(inboundHandshakeCount);
+    if (usesAllSeeds) {
+      scenario.getCluster().enableSeedRotation();
+    }
     List<Gateway> clients = scenario.addClients(200);
     scenario.getCluster().getNetwork().enableHandshakeCost();
     LoadStream writers = scenario.addStream("Writers", clients, keys);
