@@ -1,6 +1,6 @@
 # Fixed timers end before the replies of a long path
 
-Status: open for a command that reads or writes at a one-way delay of 450 ms with TLS; the rest is fixed.
+Status: open for the first request to each home at a one-way delay of 450 ms with TLS; the rest is fixed.
 
 **Found by** an independent tester (a model), by reading. The manual allows a one-way delay below 500 ms.
 
@@ -15,7 +15,12 @@ Status: open for a command that reads or writes at a one-way delay of 450 ms wit
 
 **On processes,** one run each. At 450 ms, `status` and `abort-change` succeed after 7 and 9 s. At 300 ms, so do `put`, `get` and `locate`.
 
-**Open.** A new TLS connection and its first request take about six round trips. At 450 ms they exceed the default deadline of `LumenClient.connect`, and that of the first request to each home.
-A Java client can raise its timeout, but `put`, `get` and `locate` cannot. A fix needs fewer round trips in the handshake. It has no expected-to-fail test.
+**Connecting.** A new TLS connection and its first request take six round trips: TCP, TLS, two for the challenge, `HELLO`, and the request. At 450 ms they exceeded the default deadline of `LumenClient.connect`, so no retry helped.
+That deadline now excludes the time in which a seed has completed the first four. A paused seed completes none, and extends nothing.
 
-**Tests.** `LongPathTest`.
+On processes, behind a proxy with that delay in front of the seed, `lumen get` failed twice before, and succeeded twice after.
+
+**Open.** The first request to each home needs the same 5.4 s, and a request's deadline of 5 s is a promise. A long-lived client succeeds with its retry, but `put`, `get` and `locate` make none.
+Sending `HELLO` with the client's proof would leave 4.5 s at 450 ms, and 4.9 s at 490, before any computation. It would also pass input to a node before the node has proved the secret, so it was not built.
+
+**Tests.** `LongPathTest` and `LongTlsPathTest`, whose `firstWriteMissesItsTimeout` shows the open case.

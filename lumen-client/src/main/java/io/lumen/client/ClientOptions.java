@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The immutable settings of a {@link LumenClient}.
  *
  * @param seeds the peer ports of one or more nodes; the client learns the others from them
- * @param timeout the deadline of each request, and of connecting; 5 s by default
+ * @param timeout the deadline of each request, and of connecting, which excludes a completed TLS
+ *     handshake; 5 s by default
  * @param linger while requests are in flight, batches leave at most this often; 1 ms by default
  * @param maxPendingBytes the limit on the bytes of unanswered writes, and separately of unanswered
  *     reads; 32 MiB by default. A written record counts as at least 128 bytes.

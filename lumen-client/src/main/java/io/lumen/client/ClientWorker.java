@@ -148,11 +148,12 @@ final class ClientWorker {
     return eventLoop.getScheduler().getNanos();
   }
 
+  /** The deadline excludes the four round trips with which a seed has opened a TLS connection. */
   private void pollRing(
       RemoteDirectory directory, long deadlineNanos, CompletableFuture<Boolean> found) {
     if (directory.getRing() != null) {
       found.complete(true);
-    } else if (getNanos() - deadlineNanos >= 0) {
+    } else if (getNanos() - deadlineNanos >= directory.getMaxOpeningNanos()) {
       String detail = "no seed supplied a ring; " + directory.getLastFailure();
       found.completeExceptionally(new LumenException(Outcome.UNAVAILABLE, detail));
     } else {

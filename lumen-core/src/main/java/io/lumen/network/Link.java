@@ -275,6 +275,11 @@ public final class Link {
     return session == null || isEstablished() ? -1 : Math.max(0, nowNanos - session.startNanos);
   }
 
+  /** Returns how long the present connection took to open and authenticate, or 0 until then. */
+  public long getOpeningNanos() {
+    return session == null ? 0 : session.getStepStartNanos() - session.startNanos;
+  }
+
   public boolean isHandshakeLate(long nowNanos) {
     return getConnectingNanos(nowNanos) >= LATE_HANDSHAKE_NANOS;
   }

@@ -153,6 +153,11 @@ public final class RemoteDirectory implements Directory, LinkOwner {
     pollSeeds(connectTimeoutNanos / (seeds.size() + 1), seeds.size());
   }
 
+  /** Returns the longest time that the connection of an unanswered poll took to open, or 0. */
+  public long getMaxOpeningNanos() {
+    return pendingSources.stream().mapToLong(it -> it.link().getOpeningNanos()).max().orElse(0);
+  }
+
   /** Returns why the last refresh failed. Callable from any thread. */
   public String getLastFailure() {
     return lastFailure;

@@ -13,6 +13,9 @@ import java.util.function.Supplier;
 
 /** The network interfaces of one simulated thread, on which all their callbacks run. */
 public final class SimulatedEndpoint implements Network, DatagramSender, KernelProbe {
+  /** One for TLS, and two for the challenge and response. */
+  private static final int TLS_ROUND_TRIP_COUNT = 3;
+
   /** The initial SYN retransmission timeout of Linux. */
   private static final long SYN_TIMEOUT_NANOS = 1_000_000_000L;
 
@@ -73,8 +76,15 @@ public final class SimulatedEndpoint implements Network, DatagramSender, KernelP
         CONNECT_TIMEOUT_NANOS,
         result -> {
           if (result == Result.ACCEPTED && remoteHost.acceptor != null) {
-            connection.setConnectNanos(simulation.getNanos() - startNanos);
-            remoteHost.acceptor.accept(connection);
+            long connectNanos = simulation.getNanos() - startNanos;
+            connection.setConnectNanos(connectNanos);
+            var acceptor = remoteHost.acceptor;
+            if (network.hasHandshakeRoundTrips()) {
+              scheduleIfAlive(
+                  TLS_ROUND_TRIP_COUNT * connectNanos, () -> acceptor.accept(connection));
+            } else {
+              acceptor.accept(connection);
+            }
           } else {
             String reason = result == Result.SILENT ? "Connection timed out" : "Connection refused";
             thread.execute(() -> handler.onClosed(reason));

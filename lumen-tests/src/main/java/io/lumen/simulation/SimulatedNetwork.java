@@ -37,6 +37,7 @@ public final class SimulatedNetwork {
   private BiPredicate<Address, Address> datagramFilter = (_, _) -> false;
   private boolean isPartitionTcpOnly;
   private boolean hasHandshakeCost;
+  private boolean hasHandshakeRoundTrips;
   private int socketBufferBytes = 256 << 10;
   private @Nullable ByteBuffer receiveBuffer;
 
@@ -73,6 +74,15 @@ public final class SimulatedNetwork {
   /** Charges the listening thread for each later connection, as a TLS handshake would. */
   public void enableHandshakeCost() {
     hasHandshakeCost = true;
+  }
+
+  /** Delays each later connection by the round trips of TLS. Its listener must stay alive. */
+  public void enableHandshakeRoundTrips() {
+    hasHandshakeRoundTrips = true;
+  }
+
+  boolean hasHandshakeRoundTrips() {
+    return hasHandshakeRoundTrips;
   }
 
   boolean hasHandshakeCost() {
