@@ -8,7 +8,7 @@ Status: fixed.
 
 | Part | MiB in a dump | Fix |
 |---|--:|---|
-| Indexes of cut-offs | 50 | Cut-offs and watches share one quota: half of what a fixed 96 MiB and the connections leave. |
+| Indexes of cut-offs | 50 | Cut-offs and watches share one quota: a third of what a fixed 96 MiB and the connections leave. |
 | Silent sets, and 64 KiB for each of 256 viewers | 35 | Charged to that quota as they grow. Beyond it, the slowest viewers end, and then the watch. |
 | Unsent events | 25 | Direct buffers, as the plan counts them |
 | Pages and summaries of silent keys: 16 at once for each pass and replica set | 20 | One `ByteSemaphore` for the node. A finished round no longer retains its result until a stalled home answers. |
@@ -30,11 +30,13 @@ Outside the heap, the compilers took up to 70 MiB, and one method 60. Below 768 
 | With `HeapHeadroom` and `-Xmx125m` | 113 of 124 | 482 |
 | All fixes; a collector that keeps no soft references or dead objects | 114 of 152 | 433 |
 | All fixes, on 2 CPUs | 107 of 152 | 417 |
-| 4,096 MiB, 100 cut-offs and 18,841 connections, before connections reduced the quota | 986 of 1,024 | 2,606 |
+| 1,024 MiB, all fixes | 250 of 307 | 702 |
+| 1,024 MiB, with half instead of a third for cut-offs and watches | 301 of 307 | 703 |
+| 4,096 MiB, 100 cut-offs and 18,841 connections, with 3/8 of the heap for cut-offs and watches | 986 of 1,024 | 2,606 |
 
 Ten times the size would have needed more disk space than was available, so the large run has eight times (`-Dlumen.memoryLimitMib=4096 -Dlumen.phaseSeconds=15`).
 
-**Cost.** With all partitions on a node, cut-offs get 6 copies instead of 15 at 512 MiB, 8 instead of 19 with the small profile, and 55 instead of 100 at 8 GiB. A small heap no longer holds four silent sets of the largest size.
+**Cost.** With all partitions on a node, cut-offs get 6 copies instead of 15 at 512 MiB, 8 instead of 19 with the small profile, and 45 instead of 100 at 8 GiB. A small heap no longer holds four silent sets of the largest size.
 The table is smaller by 2.3 MiB for each worker. A node of 512 MiB has no workers, and may leave a large method to the first compiler. The cost in speed was not measured.
 
 **What remains.** The quotas of requests still add up to more than the heap that is left for them; the test, and no formula, shows that they fit.

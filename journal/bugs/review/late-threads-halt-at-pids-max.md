@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** An idle node has up to 14 more threads, or 2 with the small profile. The workers' buffers are still allocated at their first use.
 
-**Test.** `MemoryLimitIT` asserts that the node starts no thread under its load.
+**Test.** `MemoryLimitIT` asserts that the node starts no thread under its load; that assertion was not seen failing. By hand, with `pids.max` set to 1 after the start, a node without the fix halted under load, and one with it served the load and its metrics (one run each).

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** `bin/lumen` finds the lowest limit of the cgroup and its ancestors. If that is a `memory.high`, it passes it to the JVM (`MaxRAM`) and to the plan.
 
-**Test.** `PackagingIT.nodePlansForMemoryHigh`, which fails without the fix. It replaces `/sys/fs/cgroup` by a tmpfs in a private namespace, because the machine has the memory controller only in version 1. No run used a real `memory.high`.
+**Test.** `PackagingIT.nodePlansForMemoryHigh`. By hand, the same setup gave a plan for the whole machine without the fix. It replaces `/sys/fs/cgroup` by a tmpfs in a private namespace, because the machine has the memory controller only in version 1. No run used a real `memory.high`.

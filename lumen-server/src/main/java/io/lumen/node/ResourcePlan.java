@@ -189,7 +189,7 @@ public final class ResourcePlan {
   private long getRetainedHeapBytes() {
     long connectionHeapBytes = (long) descriptors.maxClientCount() * HEAP_BYTES_PER_CONNECTION / 2;
     return Math.clamp(
-        (heapBytes - FIXED_HEAP_BYTES - connectionHeapBytes) / 2, heapBytes / 6, heapBytes * 3 / 8);
+        (heapBytes - FIXED_HEAP_BYTES - connectionHeapBytes) / 3, heapBytes / 6, heapBytes * 3 / 8);
   }
 
   /** Returns the limit on the silent keys of all watches. */
