@@ -9,7 +9,7 @@ between bursts. Each guess had a bug. The invariant is now: a node that would ke
 
 ## The rules
 
-A sender drops copies only while a home is late. So a resource that costs a fraction of the copies must have made writes late for about that fraction of the time. One sample of the disk and the event loop serves both sides:
+A sender drops copies only while a home is late. So a resource that costs a fraction of the copies must have made writes late for a similar fraction of the time. One sample of the disk and the event loop serves both sides:
 it is the cause at the home that misses copies (`DelayEvidence`), and the excuse at its co-replicas (`SaturationCheck`).
 
 | Question | Measurement |
@@ -23,7 +23,7 @@ it is the cause at the home that misses copies (`DelayEvidence`), and the excuse
 
 ## Options that failed
 
-Most were found by `VerdictPhase`, run on 300 to 900 fresh clusters each time.
+Most were found by `VerdictPhase`, run on 300 to 2,000 fresh clusters each time.
 
 | Option | Result |
 |---|---|
@@ -33,12 +33,16 @@ Most were found by `VerdictPhase`, run on 300 to 900 fresh clusters each time.
 | The age of the commit in flight | Commits of 180 ms are old enough for only 30% of the time, and slow disks were missed. The previous commit's duration counts too. |
 | Only long or full commits | While another sender waits, a home grants so little credit that a saturated disk has commits of 60 ms. Those count if their size explains them. |
 | Saturation only from senders' waits | 2 false verdicts in 300: the homes' queues absorbed most of each burst. |
+| Late for half of the missed fraction | 1 slow disk in 2,000 runs was missed under bursts, in which the credit starts small. A quarter is enough now. |
+| A failed probe always names the network | 2 in 2,000 were starved, pausing event loops. |
 | Spare capacity only for as long as the waits last | A slow client uses each home in turn, and the verdict lapsed. |
 
 ## Limits
 
 - Stalls of 20 s within 30 s beside a congested path are `SLOW_CPU` until the next evaluation, 30 s later.
 - Between bursts a link is idle, so one with over 70% of the bursts' rate passes the probe.
+- Pauses that cover the bursts hide a slow resource: 1 slow link in 2,000 runs was not found in 150 s. `VerdictPhase` no longer combines all three.
+- On a connection that the peer has opened, the probe assumes no round-trip time. By calculation, that fails it from about 45 ms on at a fleet node's load.
 - A hung disk can be `SLOW_DISK` as well as stalled, until 9 s after the hang. That cause is measured, so it was left.
 
 ## The simulator

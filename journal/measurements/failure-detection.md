@@ -1,6 +1,6 @@
 # Times and costs of failure detection
 
-Status: current. Measured before release 0.3.0.
+Status: current. Measured before release 0.3.0, except for [the last section](#after-040).
 
 All on one 32-core AMD EPYC VM that was shared and oversubscribed (load average 80 to 200). Times
 run until the last node shows the state. The 30 real processes served 30,000 writes/s. A return is
@@ -94,3 +94,28 @@ threshold means about 18 s. [The journal](../decisions/failure-detection-phi.md)
   slowest node of a uniformly overloaded cluster is not.
 - **Whose fault.** A node probes each co-replica over TCP every 2 s. When a path fails, it also probes
   the other nodes that it observes, and blames itself only if none works.
+
+## After 0.4.0
+
+The manual's table has these runs, on 4 CPUs of a VM with load averages of 35 to 65 on 32 cores. The simulation of 1,000 nodes was not repeated.
+
+**30 nodes,** at c56140e6. A tester's script, `measure-verdict-times.py`, takes the times from the nodes' logs. Unlike `dead_or_busy.py` it uses TLS, and polls no status.
+It had no error and no wrong answer in 6.0 M writes. The write p99 of the whole run was 7.2 s, on those few CPUs and with its 25 s of packet loss.
+
+| Fault | Seconds until the last node logged `DOWN` |
+|---|---|
+| Killed | 0.48, 0.73, 0.51, 0.62, 0.50 |
+| Silent | 6.50, 6.32, 6.36 |
+| Frozen | 29.89 |
+
+**3 nodes,** with `problem-times.sh` at c52dde1d, beside other tests on the same CPUs:
+
+| `FAULTS` | Seconds until `SLOW`, with the right cause |
+|---|---|
+| `disk=6`, `disk=4` | 31, 30 |
+| `cpu=3`, `cpu=2`, `cpu=0.5` | 37, 35, 35 |
+| `network=4`, `network=0.3` | 30, 59 |
+| `network=0.3`, with a build that logs its windows | 33, 30, 31 |
+| `all_disks`, `all_cpus`, `all_links`, `pauses` | No problem in 60 s |
+
+The 59 s is two evaluations; why the first gave no verdict is not known. `disk=0.3` was `DISK_STALLED` after 13 s, which ends the script's wait.

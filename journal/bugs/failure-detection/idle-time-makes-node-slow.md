@@ -11,3 +11,4 @@ Status: fixed.
 **The same mistake elsewhere.** The first heartbeat after a long outage has the copies of all that time. They counted as a burst, and the steady load after it as idle time. A rate now uses the heartbeats' own interval.
 
 **Tests.** `FalseVerdictTest.idleTimeBetweenTwoStallsMakesNoNodeSlow` fails without the fix. `SlownessDetectorTest` has the seed's windows.
+The seed itself fails on 0.4.0, and passes there with this change applied. `VerdictChecker` alone does not object to that verdict; the seed's check of liveness does.

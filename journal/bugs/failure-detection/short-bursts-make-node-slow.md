@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** [Saturation is a share of the copies](../../decisions/measured-verdicts.md), not of the time, and is checked again over the whole evidence. A home also reports it whenever its own disk or event loop is at a limit.
 
-**Tests.** `FalseVerdictTest.shortBurstsMakeNoNodeSlow`, whose first case fails without the fix, and `VerdictPhase`.
+**Tests.** `FalseVerdictTest.shortBurstsMakeNoNodeSlow`, whose first case fails without the fix, and `VerdictPhase`. The tester's script exited with 0 in its one run, in which the slower node received 90% of its copies.

@@ -23,6 +23,9 @@ final class DelayEvidence {
   /** A loop that keeps up is also saturated now and then. */
   private static final double MIN_SATURATED_TIME_FRACTION = 0.5;
 
+  /** Well below 1, because at the start of a burst a home has little credit, and short commits. */
+  private static final double MIN_LATE_PER_MISSED_FRACTION = 0.25;
+
   /** A home with fewer such windows keeps up in the others, unless a sender's path prevents it. */
   private static final double MIN_EXPLAINED_FRACTION = 2.0 / 3;
 
@@ -70,7 +73,8 @@ final class DelayEvidence {
   void recordWindow(CopyWindow window) {
     if (window.hasMissedCopies()) {
       long activeNanos = window.activeNanos();
-      double minLateNanos = window.computeMissedFraction() / 2 * activeNanos;
+      double minLateNanos =
+          MIN_LATE_PER_MISSED_FRACTION * window.computeMissedFraction() * activeNanos;
       deficitNanos += activeNanos;
       if (diskDelayNanos > minLateNanos && commitAgeSumNanos > COMMIT_AGE_PER_LAG * lagSumNanos) {
         diskDeficitNanos += activeNanos;
@@ -84,12 +88,16 @@ final class DelayEvidence {
     diskDelayNanos = 0;
   }
 
-  /** Returns SLOW_DISK or SLOW_CPU if those explain most windows with a deficit, or else null. */
-  @Nullable Problem findCause() {
-    if (diskDeficitNanos + cpuDeficitNanos <= MIN_EXPLAINED_FRACTION * deficitNanos) {
+  /** Returns the resource that explains the deficit, or null if none of this home does. */
+  @Nullable Problem findCause(boolean hasPassedProbes) {
+    double minExplainedNanos = MIN_EXPLAINED_FRACTION * deficitNanos;
+    if (diskDeficitNanos + cpuDeficitNanos > minExplainedNanos) {
+      return diskDeficitNanos > cpuDeficitNanos ? Problem.SLOW_DISK : Problem.SLOW_CPU;
+    } else if (hasPassedProbes) {
       return null;
     }
-    return diskDeficitNanos > cpuDeficitNanos ? Problem.SLOW_DISK : Problem.SLOW_CPU;
+    // A late event loop fails the probes too.
+    return 2 * cpuDeficitNanos > minExplainedNanos ? Problem.SLOW_CPU : Problem.SLOW_NETWORK;
   }
 
   String formatMeasurements() {

@@ -95,10 +95,7 @@ final class SlownessDetector {
       if (confirmationWeight == 0 || !total.hasMissedCopies() || total.isExplainedByOverload()) {
         return null;
       }
-      Problem cause = delays.findCause();
-      return cause == null && passedProbeCount < MIN_PASSED_PROBE_COUNT
-          ? Problem.SLOW_NETWORK
-          : cause;
+      return delays.findCause(passedProbeCount >= MIN_PASSED_PROBE_COUNT);
     }
 
     /** One window with reported drops is not enough: any brief stall causes that. */

@@ -106,7 +106,9 @@ public final class VerdictPhase {
 
   private boolean isCompatible(Condition condition, boolean isSlow) {
     return switch (condition) {
-      case BURSTS, RECURRING_PAUSES, FSYNC_LATENCY -> true;
+      case BURSTS, FSYNC_LATENCY -> true;
+      // A pause can cover a whole burst, which is then no evidence.
+      case RECURRING_PAUSES -> !isSlow || !conditions.contains(Condition.BURSTS);
       // A sender that can deliver only what the home can store does not show that it is slow.
       case CONGESTED_PATH -> !isSlow;
       // The stalls must begin and end with the writes, and be told from pauses.

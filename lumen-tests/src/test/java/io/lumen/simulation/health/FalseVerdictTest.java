@@ -58,7 +58,7 @@ class FalseVerdictTest {
     startCongestedSender();
 
     for (int pauseIndex = 0; pauseIndex < 24; pauseIndex++) {
-      assertNoNodeIsSlowFor(4);
+      assertNoNodeIsSlowFor(3);
       subject.getProcess().pause();
       monitored.runSeconds(1);
       subject.getProcess().resume();
