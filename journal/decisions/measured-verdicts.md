@@ -41,7 +41,7 @@ Most were found by `VerdictPhase`, run on 300 to 2,000 fresh clusters each time.
 
 - Stalls of 20 s within 30 s beside a congested path are `SLOW_CPU` until the next evaluation, 30 s later.
 - Between bursts a link is idle, so one with over 70% of the bursts' rate passes the probe.
-- Pauses that cover the bursts hide a slow resource: 1 slow link in 2,000 runs was not found in 150 s. `VerdictPhase` no longer combines all three.
+- Pauses that cover the bursts hide a slow resource: 1 slow link in 2,000 runs was not found in 150 s. `VerdictPhase` no longer combines all three; `SlowStateLoadTest.pausesThatCoverEveryBurstHideSlowHome` is its expected-to-fail test.
 - On a connection that the peer has opened, the probe assumes no round-trip time. By calculation, that fails it from about 45 ms on at a fleet node's load.
 - A hung disk can be `SLOW_DISK` as well as stalled, until 9 s after the hang. That cause is measured, so it was left.
 

@@ -134,6 +134,21 @@ class SlowStateLoadTest {
     monitored.assertNoProblemsFor(RUN_SECONDS);
   }
 
+  /** An expected-to-fail test: it passes while this known issue exists. */
+  @Test
+  void pausesThatCoverEveryBurstHideSlowHome() {
+    startCluster(Senders.DIRECT_CLIENTS);
+    limitCapacity(subject, Resource.LINK, 1);
+    schedulePauses(3, 15);
+    monitored.runSeconds(2);
+    scheduleBursts(15_000, 1_000, 5 * WRITES_PER_SECOND, 0);
+
+    assertNoNodeIsImpairedFor(RUN_SECONDS);
+
+    scheduleBursts(15_000, 1_000, 5 * WRITES_PER_SECOND, 0);
+    monitored.assertWithin(RUN_SECONDS, "it is SLOW without pauses", () -> isImpaired(subject));
+  }
+
   @Test
   void pausesDoNotHideSlowHome() {
     startCluster(Senders.DIRECT_CLIENTS);
