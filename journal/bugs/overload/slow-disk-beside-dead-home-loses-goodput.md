@@ -1,6 +1,6 @@
 # Beside a dead home, goodput is 70% of a slow disk's capacity
 
-Status: fixed for repair; the write-backs of reads are a limit.
+Status: open for the write-backs of reads; the share of repair is fixed.
 
 **Found by** an independent tester (a model). It was 68 and 70%. Release 0.3.0 had 78%, once, and the goal is 90%.
 
@@ -19,8 +19,11 @@ Behind the schedule it has the former rate, so the worst case is unchanged.
 
 **Cost.** On a saturated home, the missed records of silent meters have one live copy for longer: up to those 8 minutes. 100,000 of them took 405 s on a disk of 1,500 records/s.
 
-**The limit.** With one home dead, a read may return a version only once both live homes hold it. The reader cannot know that the dead home has it, so a later read from that home and the slow one could go back.
-So each read of a key that the slow home has missed costs one write on its disk. With reads at half of the capacity, and 70% of the keys missed, that is 35% of the disk at first, whatever repair does.
-Goodput of 90% would need those reads to fail. Writes and write-backs together are 93% of the capacity. In a model of half that size, up to 12% of the reads did fail, for 20 s, before the fix.
+**On processes.** `lumen-experiments/overload/run.sh DIRECTORY 7400 slow-home 2 --read-rate 0`, one run each, at load averages of 54 to 110. From 5 to 27 s after the kill, goodput was 81% of the disk's 8,197 records/s before, and 89% after.
+The later build has other changes too. With the default reads, the earlier one had about 79%.
 
-**Tests.** `SlowDiskBesideDeadHomeTest` has the fix and the limit. `BackgroundWorkTest.saturatedHomeBesideADeadOneGetsTheSilentKeysWithin10Minutes` guards P8.
+**Still open.** With one home dead, a read may return a version only once both live homes hold it. The reader cannot know that the dead home has it, so a later read from that home and the slow one could go back.
+So each read of a key that the slow home has missed costs one write on its disk. With reads at half of the capacity, and 70% of the keys missed, that is 35% of the disk at first, whatever repair does.
+With this read protocol, goodput of 90% would need those reads to fail. A reader that could learn that the version was acknowledged would need no write-back; that was not tried. Writes and write-backs together are 93% of the capacity. In a model of half that size, up to 12% of the reads did fail, for 20 s, before the fix.
+
+**Tests.** `SlowDiskBesideDeadHomeTest` has the fix and the open case. `BackgroundWorkTest.saturatedHomeBesideADeadOneGetsTheSilentKeysWithin10Minutes` guards P8.

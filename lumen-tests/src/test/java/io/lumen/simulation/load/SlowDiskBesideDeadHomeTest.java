@@ -38,7 +38,7 @@ class SlowDiskBesideDeadHomeTest {
     assertThat(getGoodput()).isGreaterThan(0.87 * CAPACITY);
   }
 
-  /** A limit: a read of a key that the slow home has missed must first store it there. */
+  /** An open bug: a read of a key that the slow home has missed must first store it there. */
   @Test
   void writeBacksOfReadsTakeTheDiskFromLiveWrites() {
     stream.setReadRate(CAPACITY / 2);
