@@ -28,6 +28,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A ring change erases only after a delete](decisions/deferred-erasure.md): current
 - [Environments](decisions/environments.md): current
 - [Erasing deleted values](decisions/erasure.md): current
+- [Eviction follows from one invariant](decisions/eviction-invariant.md): current
 - [Evicting a slow node, and maintenance](decisions/eviction.md): current
 - [Expected-to-fail tests of open bugs](decisions/expected-failures.md): superseded by test-suite-phases
 - [Detecting a truncated export](decisions/export-integrity.md): current
@@ -52,6 +53,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Links by the number of clients](decisions/link-plan.md): current
 - [Commits and wake-ups at the fleet's load](decisions/low-load-batching.md): current
 - [Of two values for one version, the value that two homes hold wins](decisions/majority-value.md): current
+- [`SLOW` needs a measured cause](decisions/measured-verdicts.md): current
 - [Mutations without branches in protocol code](decisions/mutations.md): current
 - [Named tokens](decisions/named-tokens.md): current
 - [A saturated event loop forks its reads and its table writes](decisions/node-fork-join.md): superseded by node-threads
@@ -176,7 +178,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [An import erased a reading if both clusters had been reset for one meter](bugs/backup/duplicate-reset-erases-reading.md): fixed
 - [An export ran out of memory with a small heap](bugs/backup/export-exhausts-small-heap.md): fixed
 - [An export of escaped text ran out of memory with a small heap](bugs/backup/export-of-escaped-text-exhausts-heap.md): fixed
-- [`export --keys` exhausts the heap with large values](bugs/backup/export-of-listed-keys-exhausts-heap.md): open
+- [`export --keys` exhausted the heap with large values](bugs/backup/export-of-listed-keys-exhausts-heap.md): fixed
 - [Exports of commit 8fcc7be were refused](bugs/backup/export-without-receive-times-refused.md): fixed
 - [An export wrote rows that made the import reject it](bugs/backup/export-writes-absent-row.md): fixed
 - [A failback dropped the higher row of a key that 0.2.0 had reset](bugs/backup/failback-drops-row-of-legacy-reset.md): superseded by import-of-versions
@@ -211,6 +213,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [An import stored shifted cells if a row's last column was empty](bugs/backup/surplus-cell-misread.md): fixed
 - [A row of an unconverted directory silently won in a concatenated file](bugs/backup/suspect-row-wins-in-concatenated-file.md): fixed
 - [A backfill with `--time-format` replaced the current reading, and blocked its meter](bugs/backup/time-format-backfill-blocks-meter.md): fixed
+- [`--time-format` blocked a meter whose counter has 13 digits](bugs/backup/time-format-blocks-13-digit-counter.md): fixed
 - [An export without its receive times undid a reset](bugs/backup/trimmed-export-undoes-reset.md): superseded by import-of-versions
 - [Two exports replace the reading of a meter that is live in a new cluster](bugs/backup/two-exports-block-live-meter.md): superseded by import-of-versions
 - [Exports from before and after a reset left the old meter's reading](bugs/backup/two-exports-undo-reset.md): superseded by import-of-versions
@@ -232,10 +235,11 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/cli
 
 - [An empty data-directory selected the working directory](bugs/cli/empty-data-directory-setting.md): fixed
-- [Two errors do not name their cause](bugs/cli/errors-omit-their-cause.md): open
+- [Two errors do not name their cause](bugs/cli/errors-omit-their-cause.md): fixed
 - [An argument that is not UTF-8 named another key](bugs/cli/non-utf8-argument.md): fixed
 - [A setting with `${x}` was silently changed](bugs/cli/setting-expands-variables.md): fixed
 - [Commands exited 0 with incomplete output](bugs/cli/silent-output-error.md): fixed
+- [A stop during the warm-up left its directory for good](bugs/cli/stop-leaves-warm-up-directory.md): fixed
 - [A switch that was given twice was off](bugs/cli/switch-inverts-setting.md): fixed
 - [A mirror named one conflict of many, and `watch` could omit a recovery](bugs/cli/warnings-hide-conflicts-and-recovery.md): fixed
 - [`watch --cursor-file` skipped the lines that a failed consumer left in the pipe](bugs/cli/watch-cursor-passes-unread-lines.md): fixed
@@ -249,7 +253,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A client hung for good after a short lack of heap](bugs/client/dead-io-thread-not-replaced.md): fixed
 - [A failed RecordList.add left a record behind](bugs/client/failed-add-writes-other-key.md): fixed
 - [A large forbidden batch returned outcomes that ask for a retry](bugs/client/forbidden-batch-looks-retryable.md): fixed
-- [`putAll` does not name the record that is too far ahead](bugs/client/future-record-error-lacks-index.md): open
+- [`putAll` does not name the record that is too far ahead](bugs/client/future-record-error-lacks-index.md): fixed
 - [A Java client's concurrent writes overtook each other](bugs/client/java-calls-overtake-each-other.md): fixed
 - [A large Java batch that repeats a key overtook an earlier call](bugs/client/large-batch-overtakes-earlier-call.md): fixed
 - [With a linger of 250 ms, a large read fails on an idle cluster](bugs/client/linger-times-out-large-read.md): fixed
@@ -272,11 +276,13 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 - [Seconds of a wrong time on all nodes cancelled the daily cut-offs until that time](bugs/cutoffs/all-clocks-ahead-cancel-later-cutoffs.md): fixed
 - [The cut-off checker excused more than the manual](bugs/cutoffs/checker-was-wider-than-the-manual.md): fixed
+- [A closing waited for a home without naming it](bugs/cutoffs/closing-names-no-awaited-home.md): fixed
 - [The closing trusted a restarted home before it had the others' answers](bugs/cutoffs/closing-trusted-a-restarted-home.md): fixed
 - [The daily schedule dropped a cut-off that `cutoff create` had confirmed](bugs/cutoffs/created-cutoff-is-rotated-away.md): fixed
 - [One valid batch exhausted the heap of nodes with open cut-offs](bugs/cutoffs/displaced-values-exhaust-heap.md): fixed
 - [A failed daily cut-off displaced the last closed one](bugs/cutoffs/failed-cutoff-displaces-closed-one.md): fixed
 - [`cutoff schedule` through a fast clock skipped daily cut-offs](bugs/cutoffs/fast-seed-clock-suspends-schedule.md): fixed
+- [`recover` without a majority failed every partition of an open cut-off](bugs/cutoffs/forced-recovery-fails-open-cutoff.md): fixed
 - [An accepted single cut-off failed every daily cut-off before it](bugs/cutoffs/future-cutoff-fails-daily-cutoffs.md): fixed
 - [An imported reading from after a cut-off's time entered that cut-off](bugs/cutoffs/import-bills-later-reading.md): fixed
 - [An import skipped the column `time`, so late readings missed the cut-off](bugs/cutoffs/import-skips-time-column.md): fixed
@@ -290,12 +296,14 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [An accepted schedule with a long closing delay failed the next day's cut-off](bugs/cutoffs/long-closing-delay-fails-next-cutoff.md): fixed
 - [A cut-off kept the losing value of a version](bugs/cutoffs/losing-value-entered-the-cutoff.md): fixed
 - [One meter with two values failed a cut-off, or was billed the rejected value](bugs/cutoffs/one-conflict-fails-cutoff.md): fixed
+- [A cut-off billed a value that got `CONFLICT`, once the only rejecting home was gone](bugs/cutoffs/one-rejection-lets-a-cutoff-bill-the-loser.md): fixed
 - [One node that was short of memory failed the daily cut-off](bugs/cutoffs/one-short-home-failed-the-daily-cutoff.md): fixed
 - [An outage across the hour before a daily cut-off failed it](bugs/cutoffs/outage-before-midnight-fails-cutoff.md): fixed
 - [The export of a partial cut-off replaced a complete file](bugs/cutoffs/partial-export-replaces-complete-file.md): fixed
 - [After a pause of a saturated node, a cut-off had readings from after its time](bugs/cutoffs/paused-phase-backdates-readings.md): fixed
 - [A rack without TCP made the cluster lose its daily cut-off](bugs/cutoffs/rack-without-tcp-loses-cutoff.md): fixed
 - [One damaged byte on each home erased every closed cut-off](bugs/cutoffs/recover-discards-closed-cutoffs.md): fixed
+- [`recover` ignored the closed cut-offs of three kinds of directory](bugs/cutoffs/recover-omits-returning-results.md): open
 - [A node that refreshes an open cut-off reports that it does not vote](bugs/cutoffs/refreshing-node-reports-no-vote.md): fixed
 - [A value that got `CONFLICT` entered a cut-off as a late reading](bugs/cutoffs/rejected-value-arrives-late.md): fixed
 - [A removal made an accepted cut-off fail](bugs/cutoffs/removal-fails-open-cutoff.md): fixed
@@ -338,60 +346,66 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/failure-detection
 
-- [A process that runs for 3 s a minute is never evicted](bugs/failure-detection/brief-wakeups-prevent-eviction.md): open
-- [One congested path evicts a healthy node as `SLOW_DISK`](bugs/failure-detection/congested-path-evicts-healthy-node.md): open
+- [A process that runs for 3 s a minute is never evicted](bugs/failure-detection/brief-wakeups-prevent-eviction.md): fixed
+- [One congested path evicted a healthy node as `SLOW_DISK`](bugs/failure-detection/congested-path-evicts-healthy-node.md): fixed
 - [A coordinator with a congested uplink made healthy homes SLOW](bugs/failure-detection/congested-sender-makes-peers-slow.md): fixed
 - [Delayed probes of a coordinator hide a home's slow link](bugs/failure-detection/delayed-probes-hide-slow-home.md): fixed
 - [Two groups stayed `DOWN` to each other after a partition](bugs/failure-detection/gossip-split-never-heals.md): fixed
-- [Time without writes counts toward `SLOW`](bugs/failure-detection/idle-time-makes-node-slow.md): open
-- [An MTU black hole can take longer than 14 s to detect](bugs/failure-detection/mtu-black-hole-found-late.md): open
-- [A node that reaches only its own rack is never evicted](bugs/failure-detection/node-cut-off-from-other-racks-stays.md): open
+- [Time without writes counted toward `SLOW`](bugs/failure-detection/idle-time-makes-node-slow.md): fixed
+- [A home that kept pausing for under 30 s stayed a home](bugs/failure-detection/long-pauses-hide-absent-home.md): fixed
+- [An MTU black hole can take longer than 14 s to detect](bugs/failure-detection/mtu-black-hole-found-late.md): fixed
+- [A node that reaches only its own rack is never evicted](bugs/failure-detection/node-cut-off-from-other-racks-stays.md): fixed
 - [One broken link got a healthy node evicted](bugs/failure-detection/one-broken-link-evicts-node.md): fixed
-- [Restarting another node restarts a dead node's eviction delay](bugs/failure-detection/other-restart-resets-eviction-delay.md): open
+- [Restarting another node restarts a dead node's eviction delay](bugs/failure-detection/other-restart-resets-eviction-delay.md): fixed
 - [A long outage just after a short one made a node `SLOW`](bugs/failure-detection/outage-after-partition-makes-node-slow.md): fixed
 - [A pause in each burst of writes made a node `SLOW`](bugs/failure-detection/pause-in-each-burst-makes-node-slow.md): fixed
-- [A rack without UDP to the others reports no problem](bugs/failure-detection/rack-without-udp-stays-down.md): open
+- [A rack without UDP to the others reports no problem](bugs/failure-detection/rack-without-udp-stays-down.md): fixed
 - [Recurring pauses made a node `SLOW`](bugs/failure-detection/recurring-pauses-evict-node.md): fixed
-- [Short bursts make healthy nodes `SLOW`](bugs/failure-detection/short-bursts-make-node-slow.md): open
+- [Short bursts made healthy nodes `SLOW`](bugs/failure-detection/short-bursts-make-node-slow.md): fixed
 - [Short stalls hid a slow node](bugs/failure-detection/short-stalls-hide-slow-node.md): fixed
-- [A client behind a slow link hides a slow node](bugs/failure-detection/slow-client-hides-slow-home.md): open
+- [A client behind a slow link hid a slow node](bugs/failure-detection/slow-client-hides-slow-home.md): fixed
 - [A node with a very slow link became SLOW late, or never](bugs/failure-detection/slow-link-is-not-slow.md): fixed
 - [A starved home stopped being SLOW when it lost its vote](bugs/failure-detection/starved-home-recovers-without-its-vote.md): fixed
 
 ## bugs/feed
 
-- [A backward clock step makes a stalled mirror's lag negative](bugs/feed/clock-step-hides-mirror-lag.md): open
+- [A backward clock step makes a stalled mirror's lag negative](bugs/feed/clock-step-hides-mirror-lag.md): fixed
 - [Concurrent counts of different feeders hang](bugs/feed/concurrent-counts-never-finish.md): fixed
-- [A full second site gets no more overwrites or deletes](bugs/feed/full-target-freezes-mirror.md): open
+- [With large values on a slow link, the feed's pages arrive too late](bugs/feed/feed-collapses-with-large-values.md): fixed
+- [A full second site gets no more overwrites or deletes](bugs/feed/full-target-freezes-mirror.md): fixed
 - [The feed counted the list of a rolled-back run](bugs/feed/list-of-rolled-back-run.md): fixed
 - [After a short stop, a mirror on a limited link never catches up](bugs/feed/mirror-collapses-on-limited-link.md): fixed
 - [After a retried write, silent counts varied, and meters returned without a reading](bugs/feed/retried-write-makes-silence-flap.md): fixed
+- [Two sites keep different values of one version](bugs/feed/two-sites-keep-two-values.md): open
+- [`watch` and `mirror` exhaust a small heap on large values](bugs/feed/watch-exhausts-heap.md): fixed
 
 ## bugs/gateways
 
 - [Aborted HTTP batches exhausted the heap](bugs/gateways/aborted-batches-exhaust-heap.md): fixed
-- [A RESP or HTTP request could wait for admission without limit](bugs/gateways/admission-wait-has-no-deadline.md): fixed
+- [A RESP or HTTP request could wait for admission without limit](bugs/gateways/admission-wait-has-no-deadline.md): open
 - [`:batchPut` ignored `Lumen-Generation`, `Lumen-Time` and a query](bugs/gateways/batch-put-ignores-generation-header.md): fixed
 - [A cluster client could not start while two homes were busy](bugs/gateways/busy-homes-refuse-slot-map.md): fixed
-- [Closed event streams count against the limit of 4 filters for 15 s](bugs/gateways/closed-streams-keep-filter-slots.md): open
+- [Closed event streams count against the limit of 4 filters for 15 s](bugs/gateways/closed-streams-keep-filter-slots.md): fixed
 - [Redis cluster clients counted and scanned each key once for each node](bugs/gateways/cluster-clients-multiply-counts.md): fixed
 - [`DBSIZE` answered without a quorum](bugs/gateways/dbsize-without-quorum.md): fixed
 - [A writer's own increasing sequences got `SUPERSEDED`](bugs/gateways/false-superseded-in-pipeline.md): fixed
-- [With two full disks, scans fail through the only ready node](bugs/gateways/full-disks-fail-reads-on-ready-node.md): open
+- [With two full disks, scans failed through the only ready node](bugs/gateways/full-disks-fail-reads-on-ready-node.md): fixed
 - [Healthy uploads starved at a full input quota](bugs/gateways/healthy-uploads-starve-at-input-quota.md): fixed
 - [A raw `#` in an HTTP target changed another key](bugs/gateways/http-fragment-truncates-key.md): fixed
+- [HTTP ignored a trailer, and a header with an underscore](bugs/gateways/http-ignores-trailers.md): fixed
 - [HTTP applied a write whose precondition was false](bugs/gateways/http-precondition-ignored.md): fixed
 - [An invalid delete shifted a pipeline's replies](bugs/gateways/invalid-delete-swaps-replies.md): fixed
 - [Jedis pipelines and node-redis threw in a rolling restart](bugs/gateways/jedis-pipeline-fails-rolling-restart.md): open
 - [The port of the slot maps serves fewer RESP clients than the RESP port](bugs/gateways/mapped-port-drops-resp-clients.md): open
-- [Behind nginx, `:watchSilent` delivers no events](bugs/gateways/nginx-buffers-silence-events.md): open
+- [Behind nginx, `:watchSilent` delivers no events](bugs/gateways/nginx-buffers-silence-events.md): fixed
 - [A slot map of one node stranded a redis-py client](bugs/gateways/one-node-slot-map-strands-client.md): fixed
 - [A RESP pipeline of 190 KB exhausted the heap](bugs/gateways/pipelined-read-exhausts-heap.md): fixed
+- [A pipelined read returned a lower version than the read before it](bugs/gateways/pipelined-reads-go-backward.md): fixed
 - [A resent delete erased a later reading](bugs/gateways/resent-pipeline-deletes-new-reading.md): fixed
 - [A rounded RESP cursor skipped keys](bugs/gateways/scan-cursor-rounded-skips-keys.md): fixed
 - [A scan waited for the scans of closed connections](bugs/gateways/scan-waits-for-closed-connections.md): fixed
 - [SIGTERM dropped the requests of busy HTTP connections](bugs/gateways/shutdown-drops-http-requests.md): fixed
-- [Slot maps keep naming a node that reaches no other home](bugs/gateways/slot-map-names-cut-off-node.md): open
+- [Slot maps keep naming a node that reaches no other home](bugs/gateways/slot-map-names-cut-off-node.md): fixed
 - [A node whose clock was behind rejected correct times as invalid](bugs/gateways/slow-clock-gateway-rejects-readings.md): fixed
 - [Uploads fill the input pool and block other batches](bugs/gateways/slow-uploads-block-batch.md): open
 - [Slow uploads fill the input reserve](bugs/gateways/slow-uploads-fill-reserve.md): open
@@ -409,11 +423,13 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [`DBSIZE` was `UNAVAILABLE` when one node paused](bugs/history/dbsize-fails-with-a-quorum.md): fixed
 - [`DBSIZE` omitted saved keys after a partition](bugs/history/dbsize-omits-saved-keys.md): fixed
 - [A write with differing votes waited for a lagging third home](bugs/history/disputed-write-waits-for-lagging-home.md): fixed
-- [A ring change beside a stopped home hides a saved value](bugs/history/join-beside-stopped-home-loses-saved-value.md): open
+- [A ring change beside a stopped home hides a saved value](bugs/history/join-beside-stopped-home-loses-saved-value.md): fixed
+- [A recovery could mark a version that had no conflict](bugs/history/marker-on-a-higher-version.md): fixed
 - [`STALE_GENERATION` and `SUPERSEDED` reported a version that one home held](bugs/history/outcome-of-one-home.md): fixed
 - [A pipelined read returned a write that was `SUPERSEDED`](bugs/history/pipelined-read-returns-superseded-write.md): fixed
 - [A pipelined read failed after a reset that had succeeded](bugs/history/read-after-superseded-reset-fails.md): fixed
 - [A read returned the losing value of a version](bugs/history/read-returns-losing-value.md): fixed
+- [Reads of a retried write return either receive time](bugs/history/retried-write-has-two-receive-times.md): open
 - [A timed-out value replaced the `SAVED` one while a holder was `DOWN`](bugs/history/saved-value-replaced-while-home-is-down.md): fixed
 - [A silent listing omitted a key because of a write that was never durable](bugs/history/silent-list-trusts-lost-write.md): fixed
 - [Two values of one version were both `SAVED`](bugs/history/two-values-both-saved.md): fixed
@@ -497,7 +513,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [RESP failed requests at every cold start](bugs/overload/resp-cold-start-fails-requests.md): fixed
 - [Read reservations limited a gateway to 1,100 keys in flight](bugs/overload/resp-read-reservation-collapse.md): fixed
 - [A sender stayed with a slow coordinator, and refused writes that had two healthy homes](bugs/overload/slow-coordinator-keeps-traffic.md): fixed
-- [Beside a dead home, goodput is 70% of a slow disk's capacity](bugs/overload/slow-disk-beside-dead-home-loses-goodput.md): open
+- [Beside a dead home, goodput is 70% of a slow disk's capacity](bugs/overload/slow-disk-beside-dead-home-loses-goodput.md): fixed
 - [A slow rack uplink failed requests whose keys have two healthy homes](bugs/overload/slow-rack-uplink-fails-requests.md): fixed
 - [A slow relay was replaced only after 4 s, and writes failed](bugs/overload/slow-relay-is-replaced-late.md): fixed
 - [One slow replica set blocked a client's writes to the others](bugs/overload/slow-set-blocks-producer.md): open
@@ -519,7 +535,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The proposal of a failed `recover` gave up two homes in a later outage](bugs/recovery/failed-recover-runs-in-later-outage.md): fixed
 - [A dead member blocked a forced recovery](bugs/recovery/forced-recovery-blocked-by-dead-member.md): fixed
 - [A disk that a recovery of release 0.2.0 had given up rejoined after the upgrade](bugs/recovery/given-up-disk-rejoins-after-upgrade.md): fixed
-- [Half of the members serves its old ring after `recover`](bugs/recovery/half-of-members-serves-after-recover.md): open
+- [Half of the members serves its old ring after `recover`](bugs/recovery/half-of-members-serves-after-recover.md): fixed
 - [Returning machines that reached only each other served their old ring](bugs/recovery/isolated-minority-serves-old-ring.md): fixed
 - [Machines that a recovery had given up served their old ring behind a TCP block](bugs/recovery/minority-with-gossip-serves-old-ring.md): fixed
 - [A replacement that ran 0.2.0 stalled a recovery](bugs/recovery/old-replacement-stalls-recovery.md): superseded by version-fence
@@ -565,6 +581,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Keys with equal hashes kept a node from catching up](bugs/replication/equal-hash-keys-block-catch-up.md): fixed
 - [Keys with equal hashes were not copied, and were lost with one disk](bugs/replication/equal-hash-keys-lost.md): fixed
 - [Two values with one hash counted as one version](bugs/replication/equal-value-hashes.md): fixed
+- [A node that was paused half of the time did not converge in 10 minutes](bugs/replication/frequent-pauses-delay-repair.md): fixed
 - [A node that had missed more than its disk holds never voted](bugs/replication/full-disk-blocks-catch-up.md): fixed
 - [Beside a dead home, a full disk failed reads while every partition counted as available](bugs/replication/full-home-fails-export.md): open
 - [A write was `SAVED` after a higher sequence had been acknowledged](bugs/replication/hedge-hides-higher-sequence.md): fixed
@@ -579,10 +596,11 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A rejoining node's rejected value replaced the one on all three homes](bugs/replication/rejoin-replaces-saved-value.md): superseded by majority-value
 - [Repair of large values stayed at 57 KB/s](bugs/replication/repair-exceeds-ten-minutes.md): fixed
 - [Recurring events kept repair from converging](bugs/replication/repair-starves-under-short-pauses.md): fixed
-- [A timed-out value replaces the `SAVED` one while a holder is `DOWN`](bugs/replication/saved-value-replaced-while-home-is-down.md): open
+- [A timed-out value replaces the `SAVED` one while a holder is `DOWN`](bugs/replication/saved-value-replaced-while-home-is-down.md): superseded by its fix
 - [A catch-up with slow steps took more than 10 minutes](bugs/replication/slow-catch-up-exceeds-ten-minutes.md): fixed
 - [A restarted home caught up from a slow home beside a healthy one](bugs/replication/slow-first-source-delays-catch-up.md): fixed
 - [Repair of large overwrites took over 10 minutes on a long round trip](bugs/replication/slow-steps-miss-convergence-limit.md): fixed
+- [A few missed keys took over 3 minutes to converge](bugs/replication/sparse-misses-converge-slowly.md): fixed
 - [`verify` listed equal readings with a writer's time as different](bugs/replication/verify-lists-equal-timed-readings.md): fixed
 
 ## bugs/reports
@@ -592,7 +610,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/restart
 
 - [Consecutive pauses of single nodes stopped all requests](bugs/restart/consecutive-pauses-stop-all-requests.md): fixed
-- [A failed upgrade of the last node ends the rollback of all others](bugs/restart/failed-last-upgrade-blocks-rollback.md): open
+- [A failed upgrade of the last node ends the rollback of all others](bugs/restart/failed-last-upgrade-blocks-rollback.md): fixed
 - [Two late handshakes closed both connections, and a write was refused](bugs/restart/late-handshakes-close-both-connections.md): fixed
 - [A delete ruled out the late `--moved` of two copied homes](bugs/restart/late-move-fails-after-delete.md): fixed
 - [One delete defeated a late `--moved` beside a dead home](bugs/restart/late-move-fails-beside-dead-home.md): fixed
@@ -601,16 +619,18 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [After partial restarts, the cluster did not form without its seed](bugs/restart/partial-restart-forgets-addresses.md): fixed
 - [A copy of a disk that voted on some replica sets was no evidence against its original](bugs/restart/partly-voting-copy-is-exempt.md): fixed
 - [Two pauses beside a broken link stopped all requests](bugs/restart/pause-beside-broken-link-stops-all-requests.md): fixed
-- [A connection reset restarts the timeout for a missing witness](bugs/restart/reset-restarts-the-witness-timeout.md): open
-- [A node that restarts at an address that cannot reach a co-replica does not vote](bugs/restart/restart-at-blocked-address-does-not-vote.md): open
+- [A connection reset restarts the timeout for a missing witness](bugs/restart/reset-restarts-the-witness-timeout.md): fixed
+- [A node that restarts at an address that cannot reach a co-replica does not vote](bugs/restart/restart-at-blocked-address-does-not-vote.md): fixed
 - [A restart beside a home with blocked TCP left two healthy homes without a quorum](bugs/restart/restart-beside-blocked-home.md): fixed
 - [A restart beside a home that sends but does not receive left their keys unavailable](bugs/restart/restart-beside-one-way-partition.md): open
-- [After a restart of all nodes, the others wait 15 s for a disk that has been replaced](bugs/restart/restart-waits-for-replaced-disk.md): open
+- [A restart beside a home that only its own rack hears left their keys unavailable](bugs/restart/restart-beside-rack-only-home.md): fixed
+- [After a restart of all nodes, the others wait 15 s for a disk that has been replaced](bugs/restart/restart-waits-for-replaced-disk.md): fixed
 - [A rolled-back node voted past a paused witness that it had never heard of](bugs/restart/rollback-votes-past-paused-witness.md): fixed
 - [A rolled-back disk votes while all its witnesses are DOWN](bugs/restart/rollback-with-all-witnesses-down.md): open
 - [A rolled-back node voted past a witness that was starting too](bugs/restart/rolled-back-node-passes-restarted-witness.md): fixed
 - [A rolled-back node voted past a witness behind a broken link](bugs/restart/rolled-back-node-votes.md): fixed
 - [A second pull made a catch-up's progress jump](bugs/restart/second-pull-inflates-progress.md): fixed
+- [A restart beside a dead home made a slow clock count again](bugs/restart/slow-clock-after-restart-beside-dead-home.md): open
 - [A started snapshot made the intact node give up its disk](bugs/restart/snapshot-discredits-intact-node.md): fixed
 - [A stopping node logs a stack trace for a connection that it has just accepted](bugs/restart/stopping-node-logs-a-rejected-connection.md): fixed
 - [A suspended machine detected no pause](bugs/restart/suspended-machine-detects-no-pause.md): fixed
@@ -618,11 +638,16 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/review
 
+- [With `data=journal`, a scrub verified the page cache](bugs/review/direct-reads-use-the-cache.md): fixed
+- [At a `pids.max` limit, a node halted under load](bugs/review/late-threads-halt-at-pids-max.md): fixed
+- [A node ignored `MemoryHigh=`](bugs/review/memory-high-is-ignored.md): fixed
 - [With many value sizes, the table's resident memory was twice its counted size](bugs/review/partial-pages-exceed-memory-limit.md): fixed
+- [Two tasks hid unexpected exceptions](bugs/review/unexpected-exceptions-are-not-logged.md): fixed
 
 ## bugs/reviews
 
 - [The browser's driver can take a port that a test has reserved](bugs/reviews/browser-takes-a-reserved-port.md): fixed
+- [Contradictions in the manual of 0.4.0](bugs/reviews/contradictions-of-0.4.0.md): fixed
 - [Contradictions in the manual of 0.2.0](bugs/reviews/contradictions.md): current
 - [Design review](bugs/reviews/design-review.md): current
 - [Testers' leads on the gateways, the Java client and the sink](bugs/reviews/leads-clients.md): current
@@ -639,10 +664,10 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 ## bugs/ring
 
-- [An aborted eviction quadruples the rejoin delay](bugs/ring/aborted-eviction-lengthens-rejoin.md): open
+- [An aborted eviction quadruples the rejoin delay](bugs/ring/aborted-eviction-lengthens-rejoin.md): fixed
 - [An aborted removal delayed that node's eviction by an hour](bugs/ring/aborted-removal-blocks-eviction.md): fixed
 - [A replacement that could not begin prevented the eviction](bugs/ring/blocked-replacement-prevents-eviction.md): fixed
-- [One `BUSY` node blocks the eviction of a dead node in its rack](bugs/ring/busy-receiver-blocks-eviction.md): open
+- [One `BUSY` node blocks the eviction of a dead node in its rack](bugs/ring/busy-receiver-blocks-eviction.md): fixed
 - [`cluster start` added a removed node again](bugs/ring/cluster-start-readds-removed-node.md): fixed
 - [A node in a crash loop was never evicted](bugs/ring/crash-loop-prevents-eviction.md): fixed
 - [Writes failed for 2 s if a member and a joiner crashed as a join began](bugs/ring/crashes-at-start-of-join.md): fixed
@@ -655,8 +680,9 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Ring commands timed out if their first seed was cut off](bugs/ring/isolated-first-seed.md): fixed
 - [Commands reported success through an isolated seed](bugs/ring/isolated-seed-reports-success.md): fixed
 - [A join became final onto dead joiners](bugs/ring/join-completes-with-dead-homes.md): fixed
+- [A lease renewal asked only the same eight members over TCP](bugs/ring/lease-asks-the-same-members-over-tcp.md): fixed
 - [The lease of a first ring floods 1,000 nodes](bugs/ring/lease-floods-a-large-first-ring.md): fixed
-- [A node that is stopped for maintenance blocks evictions in its rack](bugs/ring/maintenance-blocks-other-eviction.md): open
+- [A node that is stopped for maintenance blocks evictions in its rack](bugs/ring/maintenance-blocks-other-eviction.md): fixed
 - [`maintenance --end` left an interrupted `--for` pending](bugs/ring/maintenance-end-keeps-request.md): fixed
 - [init created a ring that its 0.2.0 members could not join](bugs/ring/mixed-init-excludes-old-nodes.md): superseded by version-fence
 - [A new node joined the cluster whose dead member had its address](bugs/ring/new-node-joins-wrong-cluster.md): fixed
@@ -669,7 +695,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [`remove` returned while only two copies existed](bugs/ring/remove-returns-with-two-copies.md): fixed
 - [`remove` did not remove a joiner that was down](bugs/ring/removed-dead-joiner-rejoins.md): fixed
 - [No ring change completed while its Paxos majority included a slow disk](bugs/ring/slow-disk-blocks-replacement.md): fixed
-- [One small node blocks an eviction](bugs/ring/small-receiver-blocks-eviction.md): open
+- [One small node blocks an eviction](bugs/ring/small-receiver-blocks-eviction.md): fixed
 - [Two stalled replacements kept the ring joint](bugs/ring/stalled-replacements-keep-ring-joint.md): fixed
 - [A waiting replacement erased one of only two copies](bugs/ring/waiting-replacement-drops-second-copy.md): fixed
 
@@ -691,17 +717,17 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Five gaps in the audit log and the role tokens](bugs/security/audit-gaps.md): fixed
 - [Bursts can keep entries out of the audit log](bugs/security/audit-log-can-be-evaded.md): open
 - [A client kept a deleted token after it was revoked](bugs/security/client-keeps-deleted-admin-token.md): fixed
-- [`export --keys` leaves no entry in the audit log](bugs/security/export-of-listed-keys-not-audited.md): open
+- [`export --keys` leaves no entry in the audit log](bugs/security/export-of-listed-keys-not-audited.md): fixed
 - [Unauthenticated TLS handshakes can occupy a core](bugs/security/handshakes-occupy-a-core.md): open
 - [INFO had no redis_version](bugs/security/info-lacks-redis-version.md): fixed
 - [A certificate renewal made a revoked token valid again](bugs/security/issue-restores-revoked-token.md): fixed
 - [A certificate named one authority and was signed by another](bugs/security/issue-signs-with-wrong-authority.md): fixed
-- [A node on a full XFS volume cannot start without its audit log](bugs/security/missing-audit-log-blocks-full-start.md): open
+- [A node on a full XFS volume could not start without its audit log](bugs/security/missing-audit-log-blocks-full-start.md): fixed
 - [A missing node.crt was reported as "File does not contain valid certificates"](bugs/security/missing-certificate-names-no-cause.md): fixed
 - [A missing token file lowered a client's role](bugs/security/missing-token-file-downgrades-role.md): fixed
 - [A write that erases a reading by its generation is not audited](bugs/security/raised-generation-not-audited.md): open
 - [SIGHUP ended a node that had just been started](bugs/security/reload-during-start-kills-node.md): fixed
-- [A renewal without `--host` silently drops the hosts of a certificate](bugs/security/renewed-certificate-loses-hosts.md): open
+- [A renewal without `--host` silently drops the hosts of a certificate](bugs/security/renewed-certificate-loses-hosts.md): fixed
 - [A revoked token completed an HTTP write](bugs/security/revoked-token-completes-http-write.md): fixed
 - [Requests failed when all nodes deleted the old cluster secret together](bugs/security/secret-rotation-fails-requests.md): fixed
 - [A mistyped token raised a cluster notice that advised SIGHUP](bugs/security/typo-raises-token-rejected.md): fixed
@@ -712,17 +738,17 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/status
 
 - [A copy showed no progress until a whole replica set was complete](bugs/status/copy-progress-by-replica-sets.md): fixed
-- [Damage that a start finds raises no alert](bugs/status/damage-at-start-raises-no-alert.md): open
+- [Damage that a start finds raises no alert](bugs/status/damage-at-start-raises-no-alert.md): fixed
 - [`DBSIZE` was a third too low while all homes were full](bugs/status/dbsize-counts-smallest-full-home.md): fixed
 - [A node that reached no peer stayed ready](bugs/status/isolated-node-stays-ready.md): fixed
-- [Ordinary late packets raise two alerts](bugs/status/late-packets-raise-alerts.md): open
+- [Ordinary late packets raise two alerts](bugs/status/late-packets-raise-alerts.md): fixed
 - [A reading of a year ago looked seconds old on the status page](bugs/status/lookup-omits-the-year.md): fixed
 - [/metrics counted healthy partitions after two racks had failed](bugs/status/metrics-healthy-after-two-racks-fail.md): fixed
 - [Metrics counted no unavailable partition beside a cut link](bugs/status/metrics-ignore-cut-link.md): fixed
 - [The status page's colors, notices and errors misled](bugs/status/misleading-page-states.md): fixed
 - [The status page showed an old silent count during an outage](bugs/status/silent-count-hides-outage.md): fixed
 - [The status called partitions healthy while one home received nothing](bugs/status/status-hides-cut-off-home.md): fixed
-- [Six faults of the status page](bugs/status/status-page-misleads.md): open
+- [Six faults of the status page](bugs/status/status-page-misleads.md): fixed
 - [The status page made twelve false statements](bugs/status/status-page.md): fixed
 - [With a round trip above 600 ms, a healthy cluster reported an outage](bugs/status/survey-timeout-reports-outage.md): fixed
 - [With every node dead, no critical alert fired](bugs/status/total-outage-no-critical-alert.md): fixed
@@ -739,6 +765,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A reserve that was created on a full disk stayed empty](bugs/storage/empty-reserve-never-refilled.md): fixed
 - [An equal disk could not replace a full one](bugs/storage/equal-disk-cannot-replace-a-full-one.md): fixed
 - [Another program's file in the data directory stopped the node](bugs/storage/foreign-file-stops-node.md): fixed
+- [The replacement of a full node filled its table before its copy ended](bugs/storage/full-table-blocks-disk-replacement.md): fixed
 - [A node on a full XFS could not stop cleanly](bugs/storage/full-xfs-blocks-move.md): fixed
 - [A rename on a full XFS stopped the node at every start](bugs/storage/full-xfs-rename-crash.md): fixed
 - [A larger commit buffer made a full disk refuse every write](bugs/storage/larger-buffer-blocks-full-disk.md): fixed
@@ -748,7 +775,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A node on a reflink copy exited once XFS was full](bugs/storage/reflink-copy-crash-loop.md): fixed
 - [The original of a reflink copy exited once XFS was full](bugs/storage/reflink-original-crash-loop.md): open
 - [A restart exceeded the memory limit](bugs/storage/restart-exceeds-memory-limit.md): fixed
-- [A bad sector beyond the log's end passes `verify`, and then prevents every start](bugs/storage/scrub-skips-blocks-that-a-start-reads.md): open
+- [A bad sector beyond the log's end passed `verify`, and then prevented every start](bugs/storage/scrub-skips-blocks-that-a-start-reads.md): fixed
 - [A damaged segment was recycled as it was](bugs/storage/scrubbed-segment-recycled.md): fixed
 - [A sparse copy whose holes did not fit voted, and then exited at every start](bugs/storage/sparse-copy-crash-loop.md): fixed
 - [A sparse copy of a data directory lost its preallocation](bugs/storage/sparse-move-loses-preallocation.md): fixed
@@ -768,6 +795,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A new meter's Kafka record got a false `CONFLICT`](bugs/versions/false-conflict-after-reset.md): superseded by versions
 - [One node with a fast clock erased a reading, and blocked its meter](bugs/versions/fast-clock-home-blocks-meter.md): fixed
 - [A reset timed out with one home paused](bugs/versions/first-reset-waits-for-paused-home.md): superseded by versions
+- [A key with a future generation of release 0.4.0 could not be deleted](bugs/versions/future-generation-blocks-key.md): fixed
 - [A home whose clock was two days behind refused every swap, and counted as healthy](bugs/versions/home-with-a-slow-clock-refuses-swaps.md): fixed
 - [A record late in a large Java batch undid a reset](bugs/versions/large-batch-undoes-reset.md): superseded by versions
 - [One reset ran twice, and erased the new meter's reading](bugs/versions/one-reset-runs-twice.md): superseded by versions
