@@ -14,3 +14,6 @@ Many short connections could exhaust it although the witness is reachable in eac
 and a witness that gossip shows a rolled-back run connects by itself.
 
 **Test.** `UnreachableWitnessTest.connectionResetsOnlySuspendTheWitnessTimeout` fails without the fix. It allows 2.3 to 3.3 s for 2 s and a gap of 0.5 s; the expected-to-fail test had allowed 2.5 s, which a suspended timeout misses. The seed was not run again, because later commits have changed its execution.
+
+**A regression of the first version**, which two developers (models) found with seeds 700016 and 570103: the checks of a copy poll other witnesses through the same method. Each caller discarded the other's sums, so a restarted receiver never voted.
+They also shared one time of the last poll, so by reading one could take the other's elapsed time. Each witness now has its own; no test shows that hazard.

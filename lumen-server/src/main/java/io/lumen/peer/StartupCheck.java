@@ -31,11 +31,16 @@ public final class StartupCheck {
   /** For how long in total each witness has not answered while a home was connected, by disk ID. */
   private final Map<Long, Long> silentNanos = new HashMap<>();
 
+  /**
+   * The time up to which each running timeout is counted. The start and the checks of a copy poll
+   * different witnesses.
+   */
+  private final Map<Long, Long> countedUntilNanos = new HashMap<>();
+
   /** A witness that stops after its answer is not awaited again. */
   private final Set<Long> answeredDiskIds = new HashSet<>();
 
   private long lastPollNanos;
-  private boolean hadHomeAtLastPoll;
 
   /** The last time at which no peer had shown a newer ring. */
   private long ringCurrentNanos;
@@ -74,7 +79,7 @@ public final class StartupCheck {
     }
     // A newer ring may name further witnesses, such as a new home that copied from this disk.
     ringCurrentNanos = links.isRingOutdated() ? ringCurrentNanos : nowNanos;
-    if (!pollWitnesses(witnessDiskIds, true)
+    if (!pollWitnesses(witnessDiskIds)
         || (links.isRingOutdated() && nowNanos - ringCurrentNanos < WITNESS_TIMEOUT_NANOS)) {
       return;
     }
@@ -92,6 +97,7 @@ public final class StartupCheck {
   /** Makes the next check ask every witness again. */
   public void discardAnswers() {
     silentNanos.clear();
+    countedUntilNanos.clear();
     answeredDiskIds.clear();
     ringCurrentNanos = context.scheduler.getNanos();
   }
@@ -102,15 +108,10 @@ public final class StartupCheck {
    * before it joins.
    */
   public boolean pollWitnesses(Set<Long> homeDiskIds) {
-    // A member's own check has other witnesses, whose timeouts must continue.
-    return pollWitnesses(homeDiskIds, context.currentRing.findSelf() == null);
-  }
-
-  private boolean pollWitnesses(Set<Long> homeDiskIds, boolean discardsOtherTimes) {
     long nowNanos = context.scheduler.getNanos();
-    long pollGapNanos = nowNanos - lastPollNanos;
-    if (pollGapNanos > MAX_POLL_GAP_NANOS) {
+    if (nowNanos - lastPollNanos > MAX_POLL_GAP_NANOS) {
       silentNanos.clear();
+      countedUntilNanos.clear();
     }
     lastPollNanos = nowNanos;
     Set<Long> diskIds = new LinkedHashSet<>(homeDiskIds);
@@ -119,19 +120,22 @@ public final class StartupCheck {
     addObservers(nodes.reversed(), diskIds);
     List<Long> answered = diskIds.stream().filter(links::checkReachable).toList();
     answeredDiskIds.addAll(answered);
-    boolean hasHomeAnswered = !Collections.disjoint(homeDiskIds, answered);
-    // Timeouts are suspended while no home is connected, because this node may be cut off.
-    long elapsedNanos = hasHomeAnswered && hadHomeAtLastPoll ? pollGapNanos : 0;
-    hadHomeAtLastPoll = hasHomeAnswered;
-    diskIds.removeAll(answeredDiskIds);
-    if (discardsOtherTimes) {
-      silentNanos.keySet().retainAll(diskIds);
+    if (Collections.disjoint(homeDiskIds, answered)) {
+      // Suspends the timeouts, because this node may be cut off.
+      countedUntilNanos.keySet().removeAll(diskIds);
+      return false;
     }
-    boolean isComplete = hasHomeAnswered;
+    diskIds.removeAll(answeredDiskIds);
+    boolean isComplete = true;
     for (long diskId : diskIds) {
-      isComplete &=
-          silentNanos.merge(diskId, 0L, (total, _) -> total + elapsedNanos)
-              >= WITNESS_TIMEOUT_NANOS;
+      Long previousNanos = countedUntilNanos.put(diskId, nowNanos);
+      long elapsedNanos = previousNanos == null ? 0 : nowNanos - previousNanos;
+      if (elapsedNanos > MAX_POLL_GAP_NANOS) {
+        // It was no witness meanwhile, so nobody has asked it.
+        silentNanos.remove(diskId);
+        elapsedNanos = 0;
+      }
+      isComplete &= silentNanos.merge(diskId, elapsedNanos, Long::sum) >= WITNESS_TIMEOUT_NANOS;
     }
     return isComplete;
   }
