@@ -211,10 +211,10 @@ class ThreadedNodeTest {
         findRepliesWithExceptions(
             createWrite(2, epoch, 5), createWrite(3, epoch, future), createWrite(4, epoch, 6));
 
-    // An exception takes three bytes.
+    // An exception takes three bytes, and SUPERSEDED four more for the fingerprint.
     assertThat(lateReplies)
         .extracting(Frame::requestId, reply -> reply.body().remaining())
-        .containsExactly(tuple(4L, 3 * 600));
+        .containsExactly(tuple(4L, 7 * 600));
     assertThat(futureReplies)
         .extracting(Frame::requestId, reply -> reply.body().remaining())
         .containsExactly(tuple(3L, 3));
