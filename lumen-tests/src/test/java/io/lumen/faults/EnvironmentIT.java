@@ -155,15 +155,14 @@ class EnvironmentIT extends ClusterTestBase {
   /** With this option, ext4 serves direct reads from its cache, which hides damage. */
   @Test
   void readsTheDiskOnExt4WithJournaledData() throws Exception {
-    String mkfs = "mkfs.ext4 -q -b 4096 \"$0\" && tune2fs -o journal_data";
-    Path mountPoint = mountImage(Facility.EXT4_IMAGES, mkfs, "64m");
+    // mkfs writes the file. An umount flushes nothing while a parallel test's namespace has the
+    // mount.
+    Path source = Files.createDirectory(directory.resolve("source"));
     String content = "intact".repeat(Disk.BLOCK_BYTES);
-    Files.writeString(mountPoint.resolve("segment"), content);
+    Files.writeString(source.resolve("segment"), content);
+    String mkfs = "mkfs.ext4 -q -b 4096 -d '" + source + "' \"$0\" && tune2fs -o journal_data";
+    Path mountPoint = mountImage(Facility.EXT4_IMAGES, mkfs, "64m");
     Path image = directory.resolve("image");
-    runProcess(
-            createProcess(
-                "sh", "-c", "umount \"$1\" && mount -o loop \"$0\" \"$1\"", image, mountPoint))
-        .assertSuccess();
     FileDisk disk = closeAfterTest(FileDisk.open(mountPoint, scheduler));
     var block = ByteBuffer.allocate(Disk.BLOCK_BYTES);
     disk.read("segment", 0, block);
