@@ -45,8 +45,8 @@ final class ReplacementChecker {
   private static final long MAX_EXCUSED_NANOS = SECONDS.toNanos(300);
 
   /**
-   * A co-replica that restarts just after the last vote of an unreachable home does not vote, which
-   * is an open bug. That vote can be as late as the end of the home's lease.
+   * A co-replica that restarts just after the last vote of an unreachable home does not vote until
+   * that home is DOWN, which is an open bug. That vote can be as late as the end of its lease.
    */
   private static final long FIRST_RESTART_NANOS = SECONDS.toNanos(40);
 
@@ -102,7 +102,8 @@ final class ReplacementChecker {
     long startNanos = getNanos();
     long delayNanos = cluster.getSettings().evictionDelay().toNanos();
     long limitNanos = (hasWakeUps ? 2 : 1) * VERDICT_NANOS + delayNanos + CHANGE_NANOS;
-    nextRestartNanos = startNanos + FIRST_RESTART_NANOS + random.nextLong(SECONDS.toNanos(30));
+    long firstRestartNanos = causesDownVerdict() ? 0 : FIRST_RESTART_NANOS;
+    nextRestartNanos = startNanos + random.nextLong(firstRestartNanos, SECONDS.toNanos(70));
     while (!cluster.getRings().getLatest().isEvicted(subject.getName())) {
       checkCondition(
           getNanos() - startNanos <= limitNanos + Math.min(excusedNanos, MAX_EXCUSED_NANOS),
@@ -154,6 +155,13 @@ final class ReplacementChecker {
     }
     excusedNanos += isOtherNodeOut ? STEP_NANOS : 0;
     cluster.getSimulation().runFor(STEP_NANOS);
+  }
+
+  private boolean causesDownVerdict() {
+    return switch (failure) {
+      case CRASH, POWER_CUT, FROZEN_PROCESS, HUNG_DISK, ISOLATION -> true;
+      default -> false;
+    };
   }
 
   private void beginFailure() {

@@ -134,7 +134,7 @@ class UnreachableWitnessTest extends RingChangeFixture {
     VotingState voting = restartedNode.getNode().getVotingState();
 
     assertThat(cluster.pollUntil(voting::isVerified, MILLISECONDS.toNanos(800))).isFalse();
-    assertWithinSeconds(1, voting::isVerified);
+    assertThat(cluster.pollUntil(voting::isVerified, MILLISECONDS.toNanos(500))).isTrue();
   }
 
   /** Another disk with the witness's name shows a replacement only at the witness's address. */
