@@ -19,5 +19,5 @@ The comparison showed two omissions in the manual, which are corrected:
 - A rejecting home that abstains counts like a lost one. So did one whose page was 2 s late, until [the closing waited for it](losing-value-entered-the-cutoff.md#what-remains).
 - One abstention fails a cut-off if another home is lost, or `DOWN` while a new home copies (seeds 81049 and 81111).
 
-It is still wider in two points. "Does not fit" and the cause of an abstention are not compared with the nodes' capacity.
+It was still wider in two points. "Does not fit" and the cause of an abstention were not compared with the nodes' capacity, [and now are](../reviews/checker-gaps-of-0.4.0.md).
 And for a rejecting home that has left the ring, a fault of any home of the partition counts, because the checker does not follow which one has copied the rejection.

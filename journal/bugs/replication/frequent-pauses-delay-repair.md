@@ -12,6 +12,7 @@ The home's pauses also count as gaps, which keep its repair at that rate. A catc
 
 **Fix.** `BackgroundBudget` has a deadline, 9 minutes after the previous complete round of repair or the start of a catch-up. The rate is at least the former one, and at most 32 times that.
 Work that has stalled for 9 further minutes gets a new deadline, so a deadline speeds up at most one store's bytes in 18 minutes. Audits and the scrubber have none.
+The cost that a pull saves while it is ahead of its schedule, beside a `DOWN` home, is not due later.
 
 **Rejected.**
 
@@ -23,4 +24,6 @@ Work that has stalled for 9 further minutes gets a new deadline, so a deadline s
 
 **Cost.** A home that has fallen behind takes more from live traffic, most of it in the last seconds before the deadline. A node that runs for less than a fifth of the time can still exceed 10 minutes.
 
-**Test.** `RepairRateTest.homeConvergesInTenMinutesBesideFrequentPauses`. The cases in which the home pauses fail without the fix; the restarted one then has 3,808 of 12,000 records.
+**Test.** `RepairRateTest.homeConvergesInTenMinutesBesideFrequentPauses`. The cases in which the home pauses fail without the fix; the restarted one then has 3,808 of 12,000 records. With it, all four cases end within 546 s.
+
+**On processes,** the report's script converged after 504 s, in one run on a busy machine.

@@ -21,3 +21,5 @@ in memory and on disk. So it can hold whatever a restarted home can. That also n
 - Clients of 0.4.0 still send refused records, which only the second part then absorbs.
 
 **Test.** `FullTableReplacementTest` has two cases for the first cause, and one for the second. All three fail without the fix.
+
+**On processes,** the report's script passed twice, with 7 replacements each, on busy CPUs.

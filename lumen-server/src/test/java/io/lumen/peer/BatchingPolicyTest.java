@@ -17,6 +17,7 @@ class BatchingPolicyTest {
   private final BatchingPolicy policy = new BatchingPolicy(0);
   private long nowNanos;
   private int commitCount;
+  private long maxCycleNanos;
 
   /** Models a sender that writes at most {@code windowBytes} per commit; returns its mean rate. */
   private double runSender(int seconds, double bytesPerNano, int windowBytes) {
@@ -31,6 +32,7 @@ class BatchingPolicyTest {
       policy.recordCommit(nowNanos - COMMIT_NANOS, nowNanos, cycleBytes, cycleBytes - earlyBytes);
       totalBytes += cycleBytes;
       commitCount++;
+      maxCycleNanos = Math.max(maxCycleNanos, cycleNanos);
     }
     return totalBytes / (double) (nowNanos - startNanos);
   }
@@ -60,6 +62,15 @@ class BatchingPolicyTest {
 
     assertThat(SECONDS.toNanos(60) / commitCount)
         .isBetween(BatchingPolicy.MAX_INTERVAL_NANOS * 9 / 10, BatchingPolicy.MAX_INTERVAL_NANOS);
+  }
+
+  /** The manual states this bound, so it does not follow the policy's constant. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.0001, LOW_BYTES_PER_NANO, HIGH_BYTES_PER_NANO})
+  void delaysNoCommitBeyondTenMilliseconds(double bytesPerNano) {
+    runSender(60, bytesPerNano, Integer.MAX_VALUE);
+
+    assertThat(maxCycleNanos).isLessThanOrEqualTo(MICROSECONDS.toNanos(10_000));
   }
 
   @Test

@@ -115,6 +115,10 @@ public final class SimulatedDisk {
     this.capacityBytes = capacityBytes;
   }
 
+  public boolean hasLessFreeSpace(long byteCount) {
+    return capacityBytes != Long.MAX_VALUE && capacityBytes - getUsedBytes() < byteCount;
+  }
+
   /** Makes commits complete without persisting anything, for mutation tests. */
   public void setFsyncIgnored(boolean isFsyncIgnored) {
     this.isFsyncIgnored = isFsyncIgnored;

@@ -25,6 +25,7 @@ class BackgroundBudgetTest {
   private record Rates(double live, double background) {}
 
   private long nowNanos;
+  private long maxCommitNanos;
 
   @ParameterizedTest
   @EnumSource
@@ -58,6 +59,15 @@ class BackgroundBudgetTest {
   void copyBesideLiveTrafficHasNoMaximumRate() {
     assertThat(measureRates(125e6, 6.4e6, Priority.SPARE_CAPACITY).background())
         .isGreaterThan(0.5 * 125e6);
+  }
+
+  /** Without a maximum rate, the size of a step and the manual's 40 ms bound a copy's cost. */
+  @ParameterizedTest
+  @CsvSource({"125e6, 0.05, 12", "11e6, 0.05, 55", "11e6, 0.6, 55"})
+  void copyDelaysNoLiveCommitForLong(double diskRate, double load, int maxCommitMillis) {
+    measureRates(diskRate, load * diskRate, Priority.SPARE_CAPACITY);
+
+    assertThat(maxCommitNanos).isLessThan(MILLISECONDS.toNanos(maxCommitMillis));
   }
 
   @ParameterizedTest
@@ -102,6 +112,7 @@ class BackgroundBudgetTest {
           random.nextLong(MILLISECONDS.toNanos(2))
               + (long) ((liveBytes + stepBytes) * 1e9 / diskRate);
       nowNanos += commitNanos;
+      maxCommitNanos = Math.max(maxCommitNanos, commitNanos);
       queuedLiveBytes += offeredRate * commitNanos / 1e9 - liveBytes;
       if (stepBytes > 0) {
         backgroundBytes += stepBytes;

@@ -75,9 +75,11 @@ final class CutoffChecker implements NodeListener {
   private final Map<SimulatedNode, Ring> checkedRings = new HashMap<>();
   private final CutoffValues values = new CutoffValues(historiesByTime.keySet());
   private final List<SentValue> untrackedValues = new ArrayList<>();
+  private final AbstentionChecker abstentions;
 
   CutoffChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
+    abstentions = new AbstentionChecker(cluster);
   }
 
   private History getHistory(long time) {
@@ -90,6 +92,7 @@ final class CutoffChecker implements NodeListener {
     recordRun(node.getContext());
     boolean hasNewHook = values.observeHook(node);
     Ring ring = node.getRing();
+    abstentions.observeClock(node);
     if (ring != null && (checkedRings.put(node, ring) != ring || hasNewHook)) {
       recordAbstentions(node);
       ring.getCutoffs().cutoffs().forEach(cutoff -> checkEntry(node, cutoff));
@@ -145,10 +148,13 @@ final class CutoffChecker implements NodeListener {
   }
 
   private void recordAbstentions(SimulatedNode node) {
-    node.getNode().getCutoffs().measureUsage().stream()
-        .filter(usage -> !usage.abstentionCause().isEmpty())
-        .forEach(
-            usage -> getHistory(usage.cutoff().time()).abstainingDiskIds.add(node.getDiskId()));
+    for (var usage : node.getNode().getCutoffs().measureUsage()) {
+      long time = usage.cutoff().time();
+      if (!usage.abstentionCause().isEmpty()
+          && getHistory(time).abstainingDiskIds.add(node.getDiskId())) {
+        abstentions.checkAbstention(node, time, usage.abstentionCause());
+      }
+    }
   }
 
   /** Call it before {@code record} is sent. The homes' clocks or an import decide its time. */
@@ -213,7 +219,8 @@ final class CutoffChecker implements NodeListener {
     List<Integer> lackingPartitions = parsePartitions(LACKING_PARTITION, cause);
     List<Integer> undecidedPartitions = parsePartitions(UNDECIDED_PARTITION, cause);
     if (lackingPartitions.isEmpty()) {
-      return cause.contains("does not fit");
+      return cause.contains("does not fit")
+          && abstentions.isShortageConfirmed(cause, history.listingNanos);
     }
     return lackingPartitions.stream().allMatch(it -> lacksTwoHomes(cutoff, it))
         && undecidedPartitions.stream().allMatch(it -> mayBeUndecided(cutoff, it));

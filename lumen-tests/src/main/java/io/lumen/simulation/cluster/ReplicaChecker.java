@@ -8,11 +8,16 @@ import io.lumen.membership.MembershipView;
 import io.lumen.membership.NodeState;
 import io.lumen.peer.NodeContext;
 import io.lumen.peer.VotingState;
+import io.lumen.protocol.Frame;
+import io.lumen.protocol.FrameType;
 import io.lumen.protocol.KeyVersion;
+import io.lumen.protocol.RecordBatch;
+import io.lumen.protocol.Records;
 import io.lumen.ring.Member;
 import io.lumen.ring.PartitionRange;
 import io.lumen.ring.ReplicaSet;
 import io.lumen.ring.Ring;
+import io.lumen.simulation.cluster.CapacityObserver.Shortage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -23,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks P5, P7, P8 and P9 on the tables of the running nodes, without sending any request. */
@@ -67,10 +73,6 @@ public final class ReplicaChecker implements NodeListener {
                   && ring.getReplicaSet(it.meter().partition).findHome(node.getDiskId()) < 0);
     }
     for (ReplicaSet set : context.currentRing.getOwnSets()) {
-      if (node.getNode().getStore().mayRefuseRecovery()
-          && !node.getNode().getVotingState().isCaughtUp(set)) {
-        recordOmissions(node, ring, set);
-      }
       if (!checked.setIndexes().get(set.index()) && node.getNode().getVotingState().isVoting(set)) {
         checked.setIndexes().set(set.index());
         checkCaughtUp(node, ring, set);
@@ -92,15 +94,42 @@ public final class ReplicaChecker implements NodeListener {
     return new ReplicaSet(set.index(), set.homes(), set.newHomeMask(), set.fence(), ranges);
   }
 
-  /** The disk may have space again before the node votes, while a pull or a witness is awaited. */
-  private void recordOmissions(SimulatedNode node, Ring ring, ReplicaSet set) {
-    if (ReplicaSet.isOldHome(set.findHome(node.getDiskId()))) {
-      for (Meter meter : cluster.getMeters().getAll()) {
-        if (ring.getReplicaSetIndex(meter.partition) == set.index()) {
-          omissions.add(new Omission(node.getRun(), meter));
+  /** A catch-up asks the third home for the version of each record that it omits. */
+  @Override
+  public void onRequest(SimulatedNode node, long senderDiskId, Frame request) {
+    if (request.type() != FrameType.INSPECT) {
+      return;
+    }
+    for (SimulatedNode sender : cluster.getRunningNodes()) {
+      if (sender.getDiskId() == senderDiskId && hasLackedCapacity(sender)) {
+        RecordBatch versions = new RecordBatch().wrapVersions(request.body());
+        for (int index = 0; index < versions.getCount(); index++) {
+          Meter meter =
+              cluster
+                  .getMeters()
+                  .find(Records.copyKey(versions.getBuffer(), versions.getOffset(index)));
+          if (meter != null) {
+            omissions.add(new Omission(sender.getRun(), meter));
+          }
         }
       }
     }
+  }
+
+  /** The disk may have space again before the node votes, while a pull or a witness is awaited. */
+  private boolean hasLackedCapacity(SimulatedNode node) {
+    return Stream.of(Shortage.TABLE_MEMORY, Shortage.DISK_SPACE)
+        .anyMatch(it -> cluster.getCapacity().hadShortageSince(node, it, node.getRun().startNanos));
+  }
+
+  /** Returns whether a full node may have omitted records without asking a third home. */
+  private boolean isFullBesideDownHome(SimulatedNode node, ReplicaSet set) {
+    return hasLackedCapacity(node)
+        && set.homes().stream()
+            .filter(home -> home.diskId() != node.getDiskId())
+            .anyMatch(
+                home ->
+                    cluster.getSavedValues().wasDownSince(home.diskId(), node.getRun().startNanos));
   }
 
   private void checkCaughtUp(SimulatedNode node, Ring ring, ReplicaSet set) {
@@ -119,7 +148,8 @@ public final class ReplicaChecker implements NodeListener {
         var omission = new Omission(node.getRun(), meter);
         if (!required.isAbove(content.getVersion(meter))) {
           omissions.remove(omission);
-        } else if (node.getNode().getStore().mayRefuseRecovery() || omissions.contains(omission)) {
+        } else if (omissions.contains(omission) || isFullBesideDownHome(node, set)) {
+          cluster.incrementCounter("records omitted by full nodes");
           omissions.add(omission);
           // Every quorum with this node includes one of the two other homes.
           cluster.getDurability().checkOtherHomes(node, meter, required);

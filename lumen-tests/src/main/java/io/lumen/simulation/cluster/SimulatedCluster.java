@@ -59,6 +59,7 @@ public final class SimulatedCluster {
   private final ReplicaChecker replicas;
   private final AvailabilityChecker availability;
   private final SavedValueChecker savedValues = new SavedValueChecker(this);
+  private final CapacityObserver capacity = new CapacityObserver(this);
   private final CheckedRequests requests;
   private final Operator operator;
   private final Map<String, Long> counters = new TreeMap<>();
@@ -95,7 +96,7 @@ public final class SimulatedCluster {
     availability = new AvailabilityChecker(this);
     requests = new CheckedRequests(this);
     operator = new Operator(this);
-    listeners.addAll(List.of(evictions, rings, replicas, savedValues, availability));
+    listeners.addAll(List.of(capacity, evictions, rings, replicas, savedValues, availability));
     if (settings.isTraced()) {
       listeners.add(new RequestTracer());
     }
@@ -448,6 +449,10 @@ public final class SimulatedCluster {
 
   public AvailabilityChecker getAvailability() {
     return availability;
+  }
+
+  CapacityObserver getCapacity() {
+    return capacity;
   }
 
   SavedValueChecker getSavedValues() {

@@ -338,6 +338,10 @@ public final class SimulatedNode {
     seeds = List.copyOf(addresses);
   }
 
+  StorageConfig getStorageConfig() {
+    return storageConfig;
+  }
+
   /** Sets the store's sizes for the next start. */
   public void setStorageConfig(StorageConfig config) {
     storageConfig = config;

@@ -2,6 +2,7 @@ package io.lumen.simulation.cluster;
 
 import static io.lumen.simulation.cluster.CutoffScript.KEY;
 import static io.lumen.simulation.cluster.CutoffScript.toBytes;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The life cycle of cut-offs, as an operator and a billing job see it. */
 class CutoffTest {
+  /** CutoffIT repeats a command that was late, so only this test bounds the cluster's part. */
+  @Test
+  void everyNodeListsACutoffWithinTwoSeconds() {
+    var script = new CutoffScript();
+    script.time = script.getNow() + 16;
+    long startNanos = script.cluster.getSimulation().getNanos();
+
+    script.createCutoff();
+    script.runUntil(
+        () ->
+            script.cluster.getNodes().stream()
+                .allMatch(it -> it.getRing().getCutoffs().findCutoff(script.time) != null));
+
+    assertThat(script.cluster.getSimulation().getNanos() - startNanos)
+        .isLessThan(SECONDS.toNanos(2));
+  }
+
   @Test
   void keepsTheReadingsOfItsTimeUntilItIsDropped() {
     var script = new CutoffScript();

@@ -3,6 +3,7 @@ package io.lumen.simulation.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lumen.client.RecordList;
 import io.lumen.protocol.FrameType;
@@ -42,6 +43,27 @@ class FullDiskCatchUpTest extends RawRecordFixture {
     node.getDisk().setFull(false);
     cluster.waitUntil(
         "the node is repaired", () -> node.getNode().getStore().getRecordCount() == meters.size());
+  }
+
+  /** Neither the node's report nor a full disk excuses a record that it has not asked about. */
+  @ParameterizedTest(name = "isDiskFull={0}")
+  @ValueSource(booleans = {false, true})
+  void checkerDetectsASkippedCatchUpOfANodeThatReportsAFullDisk(boolean isDiskFull) {
+    SimulatedNode node = saveRecordsWithoutFullNode();
+    node.getDisk().setFull(isDiskFull);
+
+    assertThat(Mutation.DISK_IS_ALWAYS_FULL.applyDuring(() -> startWithoutCatchUp(node)))
+        .hasMessageStartingWith(Invariant.P9.name());
+  }
+
+  private Throwable startWithoutCatchUp(SimulatedNode node) {
+    return Mutation.CATCH_UP_ENDS_AT_ONCE.applyDuring(
+        () ->
+            catchThrowable(
+                () -> {
+                  node.start();
+                  cluster.waitUntil("the node votes", node::isVoting);
+                }));
   }
 
   @Test

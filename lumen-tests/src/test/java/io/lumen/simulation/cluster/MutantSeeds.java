@@ -2,6 +2,8 @@ package io.lumen.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -19,7 +21,10 @@ final class MutantSeeds {
     return findFirstViolation(mutation, _ -> true);
   }
 
-  /** Skips seeds that break only liveness, which a removed safety rule can do as well. */
+  /**
+   * Skips seeds that break only liveness, which a removed safety rule can do as well. Those must
+   * pass unmutated too.
+   */
   static void assertSafetyViolation(Mutation mutation) {
     findFirstViolation(
         mutation,
@@ -29,13 +34,16 @@ final class MutantSeeds {
   }
 
   private static Invariant findFirstViolation(Mutation mutation, Predicate<Throwable> isCounted) {
+    List<Long> failedSeeds = new ArrayList<>();
     Optional<SeedRun.Result> detection =
         mutation.applyDuring(
             () ->
                 LongStream.rangeClosed(1, MAX_SEED)
                     .boxed()
                     .gather(Gatherers.mapConcurrent(THREAD_COUNT, seed -> SeedRun.run(seed, false)))
-                    .filter(result -> result.failure() != null && isCounted.test(result.failure()))
+                    .filter(result -> result.failure() != null)
+                    .peek(result -> failedSeeds.add(result.seed()))
+                    .filter(result -> isCounted.test(result.failure()))
                     .findFirst());
 
     assertThat(detection).isPresent();
@@ -44,7 +52,9 @@ final class MutantSeeds {
         "%s is first detected by seed %d: %.20s%n",
         mutation, detection.get().seed(), failure.getMessage());
     assertThat(failure).isInstanceOf(Invariant.Violation.class);
-    assertThat(SeedRun.run(detection.get().seed(), false).failure()).isNull();
+    failedSeeds.forEach(
+        seed ->
+            assertThat(SeedRun.run(seed, false).failure()).as("unmutated seed %d", seed).isNull());
     return ((Invariant.Violation) failure).getInvariant();
   }
 }

@@ -74,6 +74,7 @@ class WatermarkTest extends RawRecordFixture {
     startFilledCluster();
     runForSeconds(AUDIT_SECONDS);
     long sentBytes = countRepairBytes();
+    long scannedCount = countScannedRecords();
 
     for (int sequence = 2; sequence < 2 + AUDIT_SECONDS / 60; sequence++) {
       saveInBatches(0, STORED_COUNT / 2, sequence);
@@ -82,7 +83,8 @@ class WatermarkTest extends RawRecordFixture {
 
     // Each of the three homes lists these keys once. Listing them to both sources would take six.
     long listingBytes = (long) Long.BYTES * STORED_COUNT / 2;
-    assertThat(countRepairBytes() - sentBytes).isLessThan(4 * listingBytes);
+    assertThat(countRepairBytes() - sentBytes).isLessThan(7 * listingBytes / 2);
+    assertThat(countScannedRecords() - scannedCount).isLessThan(9L * STORED_COUNT / 2);
   }
 
   /** Cleaning gives every record of the source a new commit number. */
@@ -364,6 +366,12 @@ class WatermarkTest extends RawRecordFixture {
         .mapToObj(it -> createRecords(firstIndex + it, Math.min(BATCH_SIZE, count - it), sequence))
         .forEach(this::saveRecords);
     return createRecords(firstIndex, count, sequence);
+  }
+
+  private long countScannedRecords() {
+    return cluster.getNodes().stream()
+        .mapToLong(it -> it.getContext().statistics.repairRecordsScanned)
+        .sum();
   }
 
   private long countRepairBytes() {
