@@ -111,9 +111,12 @@ public final class CopyChecker {
       return "lacks the memory for its partitions: requiredBytes=%d, availableBytes=%d; raise its --memory-limit, or add nodes to its rack"
           .formatted(required.memoryBytes(), memoryBytes);
     }
+    // The copy to a replaced disk may use the recovery reserve, as its sources may have.
+    Purpose joinerPurpose =
+        context.hasMemberWithOwnName() && self == null ? Purpose.RECOVERY : Purpose.COPY;
     long missingDiskBytes =
         store.computeMissingDiskBytes(
-            required.recordBytes(), isMember ? Purpose.WRITE : Purpose.COPY);
+            required.recordBytes(), isMember ? Purpose.WRITE : joinerPurpose);
     if (missingDiskBytes > 0) {
       return "lacks the disk space for its partitions: missingBytes=%d; free space, or add nodes to its rack"
           .formatted(missingDiskBytes);

@@ -12,9 +12,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A disk of the same size replaces a lost one after new keys have filled all disks. */
 class FullDiskReplacementTest extends RawRecordFixture {
-  @ParameterizedTest(name = "capacityKiB={0}, batchSize={1}")
-  @CsvSource({"16384,400", "20000,400", "61440,400", "30000,500"})
-  void equalDiskReplacesALostOne(int capacityKiB, int batchSize) {
+  @ParameterizedTest(name = "capacityKiB={0}, batchSize={1}, reserveKeyCount={2}")
+  @CsvSource({"16384,400,0", "20000,400,0", "61440,400,0", "30000,500,0", "16384,100,280"})
+  void equalDiskReplacesALostOne(int capacityKiB, int batchSize, int reserveKeyCount) {
     startCluster(3);
     restartNodesWith(
         new StorageConfig(128 << 20, 256 << 10, false, 1 << 20, 512 << 10, 16 << 20, false));
@@ -30,6 +30,9 @@ class FullDiskReplacementTest extends RawRecordFixture {
     } while (outcomes.contains(Outcome.SAVED));
     runForSeconds(60);
     assertThat(getNode(0).getNode().getStore().isDiskFull()).isTrue();
+    if (reserveKeyCount > 0) {
+      fillRecoveryReserves(reserveKeyCount);
+    }
     long expectedCount = getNode(0).getNode().getStore().getRecordCount();
 
     SimulatedNode replacement = getNode(2);
@@ -41,5 +44,24 @@ class FullDiskReplacementTest extends RawRecordFixture {
         .as(replacement.getNode().getActivity())
         .isTrue();
     assertThat(replacement.getNode().getStore().getRecordCount()).isEqualTo(expectedCount);
+  }
+
+  /** The first two homes catch up on keys that only the third has. */
+  private void fillRecoveryReserves(int keyCount) {
+    getNode(2).getDisk().setFull(false);
+    runForSeconds(10);
+    for (int index = 0; index < keyCount; index += 20) {
+      var records = new RecordList();
+      while (records.size() < 20) {
+        String key = Meters.UNTRACKED_KEY_PREFIX + "reserve-" + (index + records.size());
+        records.add(key.getBytes(UTF_8), 1, new byte[1000]);
+      }
+      storeRecords(getNode(2), records);
+    }
+    List.of(getNode(0), getNode(1)).forEach(SimulatedNode::kill);
+    List.of(getNode(0), getNode(1)).forEach(SimulatedNode::start);
+    runForSeconds(30);
+    assertThat(getNode(0).getNode().getStore().getRecordCount())
+        .isEqualTo(getNode(2).getNode().getStore().getRecordCount());
   }
 }
