@@ -2,7 +2,7 @@
 
 Status: current.
 
-An independent reviewer (a model) read every changed or removed line of the tests, checkers, simulator and test scripts from 475a730a to 6304258f, the manual's changes, and the proofs below.
+An independent reviewer (a model) read every changed or removed line of the tests, checkers, simulator and test scripts from 475a730a to 9c91cef6, the manual's changes, and the proofs below.
 It changed no product code. A proof is accepted only if no design can tell its two executions apart, they require different answers, and they cover the whole known issue.
 
 | Subject | Verdict |
@@ -12,10 +12,12 @@ It changed no product code. A proof is accepted only if no design can tell its t
 | `SavedValueChecker` excuses a later write of the whole router, after seed 810109 had failed. | **Looser.** That is the real extent of [the open bug](../history/two-values-both-saved.md). It requires no overtaking, so the seeds would also miss a regression of the fingerprint; `WriteChainModel` is exact. |
 | `VerdictPhase` omits bursts with pauses for a slow home, after a phase had failed. | **A changed workload.** It hides the open bug of `SlowStateLoadTest.pausesThatCoverEveryBurstHideSlowHome`, which was added for it. |
 | `CutoffChecker` still excuses a whole failed cut-off after any `recover`. | **Weaker than the promise now.** Only `CutoffRecoveryTest` checks that fix. |
+| `ReplicaChecker`, `AbstentionChecker` and `MutantSeeds` | Stricter: a node's own report of a lack of capacity no longer excuses it. |
 | Setups of `CutoffConflictTest` and `CutoffTrapTest` end in `TIMEOUT` instead of `CONFLICT`. | Accepted: the homes' records and the expected cut-offs are equal, and new cases have a real `CONFLICT`. A writer that reaches only two homes that disagree now times out. |
 | `RespFixture` prevents reentrant tasks. | Accepted: a real event loop never runs a task inside a write. No assertion changed. |
 | `EnvironmentIT.readsTheDiskOnExt4WithJournaledData` | **Could fail by chance; fixed.** Its `umount` flushed nothing while a parallel test's namespace had the mount, as a shell script confirmed. `mkfs` now writes the file. |
-| `MemoryLimitIT`, and the other new tests with threads or processes | Reading found no other race. `MemoryLimitIT` asserts a measured peak, 408 and 421 of 512 MiB in two runs, and is skipped without cgroup version 1. |
+| `MemoryLimitIT`, and the other new tests with threads or processes | Reading found no other race. `MemoryLimitIT` asserts a measured peak, 401 to 421 of 512 MiB in four runs, and is skipped without cgroup version 1. |
+| `WarmUpIT` failed once in a full run. | **A race of the product,** not of the test: the HTTP worker answered after a scratch node's event loop had ended, which halted the process. |
 | `alerts-test.yml`, `AuditIT`, `MirrorTarget`, `PlannerTest`, `CutoffScheduleTest`, `UnreachableWitnessTest`, `WriterTimeTest`, `RepeatedSequenceTest`, `ThreadedNodeTest` | Accepted: each follows an intended change. `AuditIT` permits the principal `peer` for one key, which is [an open bug](../security/raised-generation-not-audited.md). |
 | Deleted expected-to-fail tests and 13 scripts | Accepted: each has a regression test. Most no longer use processes, and that of the audit log uses ext4 instead of XFS. |
 | Proof: [a rollback with all witnesses `DOWN`](../restart/rollback-with-all-witnesses-down.md) | **Accepted.** |
