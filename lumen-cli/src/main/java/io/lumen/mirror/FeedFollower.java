@@ -224,7 +224,15 @@ public final class FeedFollower {
     String cursor = first.cursor();
     boolean isComplete = true;
     for (int roundCount = 0; roundCount < (isComplete ? 1 : 2); ) {
-      ProcessedPage page = processPage(cursor, partitions, consumer);
+      ProcessedPage page;
+      try {
+        page = processPage(cursor, partitions, consumer);
+      } catch (RecoveredException e) {
+        if (isComplete) {
+          throw e;
+        }
+        return; // Its cursor passes the refused records; the stored one gets an exception too.
+      }
       cursor = page.cursor();
       isComplete &= page.isComplete();
       roundCount += page.isRoundEnded() ? 1 : 0;

@@ -81,7 +81,10 @@ public final class MirrorWriter implements FeedFollower.PageConsumer {
     return true;
   }
 
-  /** The records to write again, and how many of them a reachable target has refused. */
+  /**
+   * The records to write again, and how many of them have reachable homes. Two full homes give
+   * TIMEOUT for a key that the third has stored.
+   */
   private static final class Attempt {
     final RecordList failed = new RecordList(0, 0);
     int refusedCount;
@@ -132,7 +135,7 @@ public final class MirrorWriter implements FeedFollower.PageConsumer {
                 "Retrying writes to the target: %s %s; its 'lumen status' names full or failed nodes"
                     .formatted(outcome, outcome.getDescription()));
           }
-          attempt.addFailure(records, index, outcome == Outcome.OVERLOADED);
+          attempt.addFailure(records, index, outcome != Outcome.UNAVAILABLE);
         }
       }
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lumen.client.ChangePage;
 import io.lumen.client.LumenException;
 import io.lumen.client.RecordList;
+import io.lumen.client.RecoveredException;
 import io.lumen.protocol.Outcome;
 import io.lumen.ring.PartitionRange;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +97,32 @@ class FeedFollowerTest {
             });
 
     assertThat(heldCounts.getLast() * records.getByteCount()).isLessThanOrEqualTo(heapBytes / 8);
+  }
+
+  /** The cursor of the exception derives from the requested one, and so passes the same records. */
+  @Test
+  void recoveryAfterAnIncompletePageContinuesFromTheStoredCursor() {
+    var isRecovered = new AtomicBoolean();
+    var follower =
+        new FeedFollower(
+            List.of(
+                (cursor, partitions, pattern, count) -> {
+                  if (partitions.first() > 0) {
+                    return pollChanges(cursor, partitions, pattern, count);
+                  } else if (cursor.startsWith("after-")) {
+                    throw new IllegalStateException(cursor);
+                  }
+                  return isRecovered.getAndSet(true)
+                      ? CompletableFuture.failedFuture(
+                          new RecoveredException("after-" + cursor, List.of(partitions)))
+                      : pollChanges(cursor, partitions, pattern, count);
+                }),
+            new FeedFollower.Settings("*", Duration.ZERO, null),
+            FeedProgress.createFirst(null),
+            new Warnings(_ -> {}));
+
+    assertThatThrownBy(() -> follower.followFeed(_ -> false, () -> false))
+        .hasRootCauseMessage("after-0");
   }
 
   @Test

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MirrorWriterTest {
   @Test
@@ -42,9 +42,9 @@ class MirrorWriterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @Timeout(60)
-  void returnsAfterStoringAllButARefusedRecord(boolean rejectsWholeCall)
+  @CsvSource({"false, OVERLOADED", "true, OVERLOADED", "false, TIMEOUT"})
+  @Timeout(30)
+  void returnsAfterStoringAllButARefusedRecord(boolean rejectsWholeCall, Outcome refusal)
       throws InterruptedException {
     var records = new RecordList();
     for (int index = 0; index < 10; index++) {
@@ -57,10 +57,9 @@ class MirrorWriterTest {
                 page -> {
                   List<Outcome> outcomes =
                       IntStream.range(0, page.size())
-                          .mapToObj(
-                              it -> page.getSequence(it) == 3 ? Outcome.OVERLOADED : Outcome.SAVED)
+                          .mapToObj(it -> page.getSequence(it) == 3 ? refusal : Outcome.SAVED)
                           .toList();
-                  if (rejectsWholeCall && outcomes.contains(Outcome.OVERLOADED)) {
+                  if (rejectsWholeCall && outcomes.contains(refusal)) {
                     throw new IllegalArgumentException("time is ahead");
                   }
                   return outcomes;

@@ -38,8 +38,14 @@ public record NettyScheduler(EventLoop eventLoop) implements Scheduler {
     }
   }
 
-  /** Passes an unexpected exception to the current thread's uncaught exception handler. */
+  /**
+   * Passes an unexpected exception to the current thread's uncaught exception handler. No executor
+   * bounds its queue, so a rejected task only shows that its node is stopping.
+   */
   public static void reportUncaught(Throwable failure) {
+    if (failure instanceof RejectedExecutionException) {
+      return;
+    }
     Thread thread = Thread.currentThread();
     thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
   }

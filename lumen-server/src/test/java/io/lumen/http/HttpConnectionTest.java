@@ -3,10 +3,12 @@ package io.lumen.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lumen.gateway.AdmissionClock;
+import io.lumen.gateway.Failures;
 import io.lumen.http.HttpFixture.Client;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -29,6 +31,20 @@ class HttpConnectionTest {
     client.receiveAll();
 
     assertThat(fixture.uncaughtExceptions).containsExactly(fixture.backend.injectedFailure);
+  }
+
+  /** A worker may end its part of a request after the event loop has stopped. */
+  @Test
+  void aTaskThatAStoppedExecutorRejectsIsNoFailureOfTheNode() {
+    var rejection = new RejectedExecutionException("event executor terminated");
+    fixture.backend.injectedFailure = rejection;
+    Client client = fixture.connect();
+
+    client.send("GET /v1/meters/k HTTP/1.1\r\n\r\n");
+    client.receiveAll();
+    Failures.requireSuccess(CompletableFuture.failedFuture(rejection));
+
+    assertThat(fixture.uncaughtExceptions).isEmpty();
   }
 
   @ParameterizedTest
