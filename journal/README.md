@@ -275,10 +275,14 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/cutoffs
 
 - [Seconds of a wrong time on all nodes cancelled the daily cut-offs until that time](bugs/cutoffs/all-clocks-ahead-cancel-later-cutoffs.md): fixed
+- [`check-stop` approved a stop that blocked a closing; later cut-offs failed, and earlier ones were dropped unread](bugs/cutoffs/blocked-closing-fails-later-cutoffs.md): fixed
 - [The cut-off checker excused more than the manual](bugs/cutoffs/checker-was-wider-than-the-manual.md): fixed
+- [Closed cut-offs can take the memory of new keys](bugs/cutoffs/closed-cutoffs-take-memory-of-new-keys.md): open
 - [A closing waited for a home without naming it](bugs/cutoffs/closing-names-no-awaited-home.md): fixed
 - [The closing trusted a restarted home before it had the others' answers](bugs/cutoffs/closing-trusted-a-restarted-home.md): fixed
+- [A home whose clock was ahead at a listing abstained for good, so one lost disk failed the cut-off](bugs/cutoffs/corrected-clock-keeps-abstention.md): fixed
 - [The daily schedule dropped a cut-off that `cutoff create` had confirmed](bugs/cutoffs/created-cutoff-is-rotated-away.md): fixed
+- [With a round trip of 60 ms, a cut-off made a restart 13 times and a disk replacement 9 times as long](bugs/cutoffs/cutoff-copies-ignore-round-trip.md): fixed
 - [One valid batch exhausted the heap of nodes with open cut-offs](bugs/cutoffs/displaced-values-exhaust-heap.md): fixed
 - [A failed daily cut-off displaced the last closed one](bugs/cutoffs/failed-cutoff-displaces-closed-one.md): fixed
 - [`cutoff schedule` through a fast clock skipped daily cut-offs](bugs/cutoffs/fast-seed-clock-suspends-schedule.md): fixed
@@ -299,6 +303,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A cut-off billed a value that got `CONFLICT`, once the only rejecting home was gone](bugs/cutoffs/one-rejection-lets-a-cutoff-bill-the-loser.md): fixed
 - [One node that was short of memory failed the daily cut-off](bugs/cutoffs/one-short-home-failed-the-daily-cutoff.md): fixed
 - [An outage across the hour before a daily cut-off failed it](bugs/cutoffs/outage-before-midnight-fails-cutoff.md): fixed
+- [An outage across the close time closed the cut-off before writers had delivered their backlog](bugs/cutoffs/outage-closes-cutoff-before-backlog.md): fixed
 - [The export of a partial cut-off replaced a complete file](bugs/cutoffs/partial-export-replaces-complete-file.md): fixed
 - [After a pause of a saturated node, a cut-off had readings from after its time](bugs/cutoffs/paused-phase-backdates-readings.md): fixed
 - [A rack without TCP made the cluster lose its daily cut-off](bugs/cutoffs/rack-without-tcp-loses-cutoff.md): fixed
@@ -321,9 +326,11 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [`--time-format` billed an older reading of a meter that was swapped after the cut-off's time](bugs/cutoffs/time-format-bills-older-reading-after-swap.md): fixed
 - [A recovery, or two full homes, failed every partition of a cut-off](bugs/cutoffs/two-homes-failed-every-partition.md): fixed
 - [Two slow clocks among 12 nodes lost the daily cut-off](bugs/cutoffs/two-slow-proposers-lose-cutoff.md): fixed
+- [No tool showed that a home lacked a closed cut-off](bugs/cutoffs/verify-ignores-closed-cutoff.md): fixed
 
 ## bugs/disk
 
+- [With every documented limit reached at once, a node of 512 MiB exhausted its heap](bugs/disk/all-limits-together-exhaust-heap.md): fixed
 - [A restart or a read made a full node exceed its cgroup for good](bugs/disk/catch-up-exceeds-cgroup.md): fixed
 - [Accepted cut-offs exhausted the heap of small nodes](bugs/disk/kept-cutoffs-exhaust-heap.md): fixed
 - [A cut-off's large commit stopped log cleaning on a full disk](bugs/disk/large-commit-blocks-full-disk.md): fixed
@@ -375,6 +382,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A full second site gets no more overwrites or deletes](bugs/feed/full-target-freezes-mirror.md): fixed
 - [The feed counted the list of a rolled-back run](bugs/feed/list-of-rolled-back-run.md): fixed
 - [After a short stop, a mirror on a limited link never catches up](bugs/feed/mirror-collapses-on-limited-link.md): fixed
+- [Two faults in the mirror's handling of refused keys](bugs/feed/mirror-loses-refused-keys-at-recovery.md): fixed
 - [After a retried write, silent counts varied, and meters returned without a reading](bugs/feed/retried-write-makes-silence-flap.md): fixed
 - [Two sites keep different values of one version](bugs/feed/two-sites-keep-two-values.md): open
 - [`watch` and `mirror` exhaust a small heap on large values](bugs/feed/watch-exhausts-heap.md): fixed
@@ -413,6 +421,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Slow viewers of silence events exhausted a node's heap](bugs/gateways/slow-viewers-crash-node.md): fixed
 - [A client that did not read blocked write batches, and a lone slow reader was evicted](bugs/gateways/stalled-reader-blocks-writes.md): fixed
 - [Three reports about stock cluster clients](bugs/gateways/stock-cluster-clients.md): open
+- [The end of the warm-up could halt the node](bugs/gateways/stopped-loop-halts-node-after-warm-up.md): fixed
 - [A burst of batches on many connections exhausts the heap](bugs/gateways/upload-burst-exhausts-heap.md): open
 - [A reply that the node deferred got its client disconnected](bugs/gateways/withheld-reply-evicts-client.md): fixed
 - [The write quota did not count HTTP's objects for each record](bugs/gateways/write-chains-exceed-quota.md): fixed
@@ -432,6 +441,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Reads of a retried write return either receive time](bugs/history/retried-write-has-two-receive-times.md): open
 - [A timed-out value replaced the `SAVED` one while a holder was `DOWN`](bugs/history/saved-value-replaced-while-home-is-down.md): fixed
 - [A silent listing omitted a key because of a write that was never durable](bugs/history/silent-list-trusts-lost-write.md): fixed
+- [A tie outlasts the return of an evicted home that held neither value](bugs/history/tie-outlasts-return-of-evicted-home.md): open
 - [Two values of one version were both `SAVED`](bugs/history/two-values-both-saved.md): fixed
 
 ## bugs/kafka
@@ -493,6 +503,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 
 - [The remedy of an alert cancelled a daily cut-off, and no alert covered a missing one](bugs/manual/alert-remedy-cancels-daily-cutoff.md): fixed
 - [Five errors of the manual](bugs/manual/resp-examples-fail-in-order.md): fixed
+- [The sizing example raised an alert, and held no cut-off](bugs/manual/sizing-example-omits-cutoffs.md): fixed
 
 ## bugs/overload
 
@@ -513,7 +524,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [RESP failed requests at every cold start](bugs/overload/resp-cold-start-fails-requests.md): fixed
 - [Read reservations limited a gateway to 1,100 keys in flight](bugs/overload/resp-read-reservation-collapse.md): fixed
 - [A sender stayed with a slow coordinator, and refused writes that had two healthy homes](bugs/overload/slow-coordinator-keeps-traffic.md): fixed
-- [Beside a dead home, goodput is 70% of a slow disk's capacity](bugs/overload/slow-disk-beside-dead-home-loses-goodput.md): fixed
+- [Beside a dead home, goodput is 70% of a slow disk's capacity](bugs/overload/slow-disk-beside-dead-home-loses-goodput.md): open
 - [A slow rack uplink failed requests whose keys have two healthy homes](bugs/overload/slow-rack-uplink-fails-requests.md): fixed
 - [A slow relay was replaced only after 4 s, and writes failed](bugs/overload/slow-relay-is-replaced-late.md): fixed
 - [One slow replica set blocked a client's writes to the others](bugs/overload/slow-set-blocks-producer.md): open
@@ -610,6 +621,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/restart
 
 - [Consecutive pauses of single nodes stopped all requests](bugs/restart/consecutive-pauses-stop-all-requests.md): fixed
+- [A restarted receiver never voted beside a dead co-replica](bugs/restart/copy-check-restarts-witness-timeout.md): fixed
 - [A failed upgrade of the last node ends the rollback of all others](bugs/restart/failed-last-upgrade-blocks-rollback.md): fixed
 - [Two late handshakes closed both connections, and a write was refused](bugs/restart/late-handshakes-close-both-connections.md): fixed
 - [A delete ruled out the late `--moved` of two copied homes](bugs/restart/late-move-fails-after-delete.md): fixed
@@ -625,6 +637,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A restart beside a home that sends but does not receive left their keys unavailable](bugs/restart/restart-beside-one-way-partition.md): open
 - [A restart beside a home that only its own rack hears left their keys unavailable](bugs/restart/restart-beside-rack-only-home.md): fixed
 - [After a restart of all nodes, the others wait 15 s for a disk that has been replaced](bugs/restart/restart-waits-for-replaced-disk.md): fixed
+- [A restart of an unreachable home makes its restarting co-replica wait](bugs/restart/restarted-unreachable-home-blocks-votes.md): open
 - [A rolled-back node voted past a paused witness that it had never heard of](bugs/restart/rollback-votes-past-paused-witness.md): fixed
 - [A rolled-back disk votes while all its witnesses are DOWN](bugs/restart/rollback-with-all-witnesses-down.md): open
 - [A rolled-back node voted past a witness that was starting too](bugs/restart/rolled-back-node-passes-restarted-witness.md): fixed
@@ -647,6 +660,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 ## bugs/reviews
 
 - [The browser's driver can take a port that a test has reserved](bugs/reviews/browser-takes-a-reserved-port.md): fixed
+- [Weakened tests and gaps in the checkers of 0.4.0](bugs/reviews/checker-gaps-of-0.4.0.md): open
 - [Contradictions in the manual of 0.4.0](bugs/reviews/contradictions-of-0.4.0.md): fixed
 - [Contradictions in the manual of 0.2.0](bugs/reviews/contradictions.md): current
 - [Design review](bugs/reviews/design-review.md): current
@@ -658,6 +672,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Leads of the storage and disk testers](bugs/reviews/leads-storage.md): current
 - [A tester's leads on load and failure detection](bugs/reviews/leads-stress.md): current
 - [Review of the test changes for speed and conflicts](bugs/reviews/test-changes-for-speed-and-conflicts.md): current
+- [Review of the test changes for verdicts and limits](bugs/reviews/test-changes-for-verdicts-and-limits.md): current
 - [Review of changes to fault tests](bugs/reviews/test-changes.md): current
 - [Faults of 0.4.0 that were seen once, or only by reading](bugs/reviews/unreproduced-faults-of-0.4.0.md): open
 - [Tests and promises that were weakened before 0.2.0](bugs/reviews/weakened-tests.md): current
@@ -774,6 +789,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A full disk refused overwrites after a change to the default profile](bugs/storage/profile-change-blocks-full-disk.md): fixed
 - [A node on a reflink copy exited once XFS was full](bugs/storage/reflink-copy-crash-loop.md): fixed
 - [The original of a reflink copy exited once XFS was full](bugs/storage/reflink-original-crash-loop.md): open
+- [An equal disk was refused beside sources that had used their recovery reserve](bugs/storage/replacement-check-ignores-recovery-reserve.md): fixed
 - [A restart exceeded the memory limit](bugs/storage/restart-exceeds-memory-limit.md): fixed
 - [A bad sector beyond the log's end passed `verify`, and then prevented every start](bugs/storage/scrub-skips-blocks-that-a-start-reads.md): fixed
 - [A damaged segment was recycled as it was](bugs/storage/scrubbed-segment-recycled.md): fixed

@@ -39,8 +39,8 @@ public record NettyScheduler(EventLoop eventLoop) implements Scheduler {
   }
 
   /**
-   * Passes an unexpected exception to the current thread's uncaught exception handler. No executor
-   * bounds its queue, so a rejected task only shows that its node is stopping.
+   * Passes an unexpected exception to the current thread's uncaught exception handler. An executor
+   * rejects a task only once it is shut down, which is no failure of a node that is stopping.
    */
   public static void reportUncaught(Throwable failure) {
     if (failure instanceof RejectedExecutionException) {

@@ -177,7 +177,9 @@ final class ReportPoller {
   boolean lacksCapacity(long copyCount) {
     return polls.values().stream()
         .anyMatch(
-            it -> it.report != null && !it.report.capacity().describeShortage(copyCount).isEmpty());
+            it ->
+                it.report != null
+                    && !it.report.capacity().describeShortage((double) copyCount).isEmpty());
   }
 
   /** Returns the entries for a cut-off, by home, of those homes that have reported. */

@@ -54,6 +54,20 @@ class RackOnlyWitnessTest extends RingChangeFixture {
     assertThat(cluster.pollUntil(restartedNode::isVoting, SECONDS.toNanos(30))).isFalse();
   }
 
+  /** Expected to fail once a witness's count of votes outlasts its restart. */
+  @Test
+  void nodeWaitsIfTheWitnessRestartsWithIt() {
+    isolateWitness();
+    runForSeconds(40);
+
+    witness.kill();
+    restartedNode.kill();
+    witness.start();
+    restartedNode.start();
+
+    assertThat(cluster.pollUntil(restartedNode::isVoting, SECONDS.toNanos(60))).isFalse();
+  }
+
   private void isolateWitness() {
     List<Address> otherRackAddresses =
         cluster.getNodes().stream()
