@@ -68,3 +68,31 @@ Nobody has reviewed the tests that the second round of fixes changed: in `SinkRe
 - A space's ID overflows after epoch 715 M, and a forced recovery adds up to 33 M.
 
 **Not tried:** relays on nodes or with TLS, `recover` on delayed links, slow disks and real power cuts beside cut-offs, token revocation on the new build, Java clients of 0.4.0 in a mixed cluster, and Kafka's cooperative assignor with the new sink.
+
+## Testers of the speed changes, and of the fixes of sections 3 to 5
+
+Each is a model, and worked for 20 to 50 minutes on four CPUs of a machine with a load average of 40 to 150.
+
+| Part | Build | Finds | What held |
+|---|---|---|---|
+| Core | 475a730a | 2, both fixed | 122 M writes and 3.3 M events; 18 catch-ups with faults; 20 damaged logs. Beside a source with 30 to 50% of its CPU, the worst second's write p99 was 69 to 148 ms, against 201 to 270 for 0.4.0, in 4 alternating pairs without errors. |
+| Clients, gateways | 475a730a | 3, all fixed; 1 was new | 3 M writes; 1,900 closes on shared threads; 412,000 keys through the sink with the cooperative assignor |
+| Operator's tools | 475a730a | 6, fixed wholly or in part | 43 cut-offs under 93 faults; commands at a one-way delay of 450 ms |
+| Verdicts, restarts | The first fixes of these | 4, of which 2 new | 814,000 writes and 20.8 M reads through 26 network faults; 6 evictions beside faulty receivers |
+| Data path, connectors | The same | 3, in the new code | 3.4 M events; 97,000 repeated reads; 1,072 viewers |
+| Memory, disks | The same | 1, new | 85 scrubs beside recycling, bad sectors and power cuts; upgrades of full clusters |
+| Cut-offs | With the fix of outages | 4, in the new code | |
+
+The fixes of the last four rows' finds have had no tester.
+
+**Leads that nobody has reproduced:**
+- A rolled-back node that votes through an indirect pull, and restarts again after enough commits, may never be exposed by its witness. **That could give stale reads.**
+- `EvictionPolicy` adds its observer's own pause to the sums, so only the speed of gossip prevents a wrong eviction.
+- `Link.getMinRoundTripNanos` is 0 on a connection that the other end opened. `SendWindow` and `InboundProbe` use it.
+- With a small heap, a mirror's pages that wait for an unavailable replica set keep their memory, and may stall the other ranges. Beside a full target, its load grows with the time since the first refusal.
+- Beside 6,500 idle connections, a large HTTP upload on loopback took 10 to 25 s: its window is below that interface's segment size.
+- A scrub omits a retired segment that is recycled during its pass, and counts one bad sector up to three times.
+- On the HTTP port, an inline RESP command that is split, long or followed by an empty line gets status 400.
+- Early records make the sink repeat dead letters. A token supplier that throws an `Error` failed writes of its client.
+
+**Seeds.** Of 600 new seeds from 900001 at 6304258f, only 900197 failed, with the open bug of two `SAVED` values. `scripts/test-upgrade` passed from 0.4.0 on that commit, with 480,000 checked writes.
