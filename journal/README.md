@@ -326,7 +326,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [`--time-format` billed an older reading of a meter that was swapped after the cut-off's time](bugs/cutoffs/time-format-bills-older-reading-after-swap.md): fixed
 - [A recovery, or two full homes, failed every partition of a cut-off](bugs/cutoffs/two-homes-failed-every-partition.md): fixed
 - [Two slow clocks among 12 nodes lost the daily cut-off](bugs/cutoffs/two-slow-proposers-lose-cutoff.md): fixed
-- [No tool showed that a home lacked a closed cut-off](bugs/cutoffs/verify-ignores-closed-cutoff.md): fixed
+- [No tool showed that a home lacked a closed cut-off](bugs/cutoffs/verify-ignores-closed-cutoff.md): open
 
 ## bugs/disk
 

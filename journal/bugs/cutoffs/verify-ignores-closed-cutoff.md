@@ -1,6 +1,6 @@
 # No tool showed that a home lacked a closed cut-off
 
-Status: fixed.
+Status: open in part: the tools report the missing copy, but two lost disks still lose the cut-off until it ends.
 
 **Found by** an independent tester (a model), in 2 of 2 runs. A home missed a closing, and was copying the result over a slow link. `verify`, `status --check` and `check-stop` exited with 0. The loss of the other two disks then lost the cut-off, and no live record.
 
