@@ -177,6 +177,8 @@ public final class CutoffReplica {
       return;
     }
     for (LocalCutoff local : cutoffs.getAll()) {
+      // An indirect pull copies no open answers, and its source may be SUSPECT from then on.
+      local.refreshSourceDiskIds.addAll(voting.getIndirectSourceDiskIds());
       if (local.hasOpenSpace()
           && context.store.getSpaces().findSpace(local.getOpenSpaceId()) != null
           && context.store.refusesNewKeys()) {

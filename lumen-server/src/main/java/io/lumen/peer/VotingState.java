@@ -4,6 +4,8 @@ import io.lumen.protocol.Partitions;
 import io.lumen.ring.Member;
 import io.lumen.ring.ReplicaSet;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 
@@ -25,6 +27,7 @@ public final class VotingState {
   /** Indexed by replica set. */
   private final BitSet votingSets = new BitSet();
 
+  private final Set<Long> indirectSourceDiskIds = new HashSet<>();
   private final AtomicLong voteCount = new AtomicLong();
   private boolean isVerified;
 
@@ -80,6 +83,15 @@ public final class VotingState {
   public void markCaughtUp(ReplicaSet set) {
     addPartitions(caughtUpPartitions, set);
     updateVotingSets();
+  }
+
+  public void addIndirectSource(long diskId) {
+    indirectSourceDiskIds.add(diskId);
+  }
+
+  /** Returns the homes whose live records a catch-up of this run has got through a third home. */
+  public Set<Long> getIndirectSourceDiskIds() {
+    return Set.copyOf(indirectSourceDiskIds);
   }
 
   /** Returns whether this node votes on a replica set of the present ring. */

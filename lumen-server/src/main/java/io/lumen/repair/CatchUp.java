@@ -465,6 +465,7 @@ public final class CatchUp {
         case FAILED, DISK_FULL -> indirectPull = null;
         case COMPLETE -> {
           indirectSource = witness;
+          voting.addIndirectSource(witness.diskId());
           pulls.set(otherIndex, new Pull(context, replicaSet, link, this)).cancel();
         }
       }

@@ -326,10 +326,18 @@ final class CutoffScript {
    * catch up. Only the writer has seen A's vote, so A keeps its disk ID.
    */
   void rollBackReadingOfFirstHome() {
+    long diskId = a.getDiskId();
+    rollBackReadingAndStopFirstHome();
+    a.start();
+    cluster.waitUntilStable();
+    assertThat(a.getDiskId()).isEqualTo(diskId);
+  }
+
+  /** As {@link #rollBackReadingOfFirstHome}, but does not start A. */
+  void rollBackReadingAndStopFirstHome() {
     Gateway writer = cluster.addDirectClient();
     runFor(3000);
     SimulatedDisk.Snapshot snapshot = a.getDisk().takeSnapshot();
-    long diskId = a.getDiskId();
     cluster
         .getNetwork()
         .partition(List.of(a.getAddress()), List.of(b.getAddress(), c.getAddress()));
@@ -339,9 +347,6 @@ final class CutoffScript {
     cluster.getDurability().loseDisk(a, disk -> disk.restore(snapshot));
     write(2, 1, "after");
     cluster.getNetwork().heal();
-    a.start();
-    cluster.waitUntilStable();
-    assertThat(a.getDiskId()).isEqualTo(diskId);
   }
 
   static byte[] toBytes(String text) {

@@ -410,6 +410,24 @@ class CutoffTrapTest {
         .noneMatch(it -> it.getDisk().containsBytes(toBytes(secret)));
   }
 
+  /** A gets B's live records through C, but not B's open answers. */
+  @Test
+  void closingWaitsForTheStoppedSourceOfAnIndirectPull() {
+    var script = new CutoffScript();
+    script.createCutoff();
+    script.rollBackReadingAndStopFirstHome();
+    var network = script.cluster.getNetwork();
+    network.partition(List.of(script.a.getAddress()), List.of(script.b.getAddress()));
+    script.a.start();
+    script.runUntil(script.a::isVoting);
+    script.b.kill();
+    network.heal();
+
+    script.closeDuring(script.b::start);
+
+    assertThat(script.read()).isEqualTo("before");
+  }
+
   @Test
   void keepsARolledBackReadingWhoseOtherDiskIsLostOnceItsHomeServes() {
     var script = new CutoffScript();
