@@ -133,7 +133,7 @@ and `MemoryLimitIT` runs all together; see [what that found](../bugs/disk/all-li
 
 | On the heap | Bound |
 |---|---|
-| Indexes of cut-offs; silent sets, outdated snapshots and viewers | One quota, of `H`/6 to 3/8 `H` |
+| Indexes of cut-offs; silent sets, outdated snapshots and viewers | One quota, of `H`/6 to 3/8 `H`; `H`/2 for a new home's copy of closed cut-offs |
 | Connections | 13 KiB each, subtracted before that quota |
 | Small input; writes in flight; results | `H`/8; `H`/24 or one request; `H`/7 |
 | A large HTTP body and its records | `HeapHeadroom` |

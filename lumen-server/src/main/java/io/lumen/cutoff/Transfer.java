@@ -307,7 +307,15 @@ final class Transfer {
       environment.cutoffs().abstainForCapacity(local, byteCount);
       requestPages();
     } else {
-      local.scarceResource = environment.cutoffs().describeScarceResource(byteCount);
+      String resource = environment.cutoffs().describeScarceResource(byteCount);
+      if (isRequired && local.scarceResource.isEmpty()) {
+        LOG.warn(
+            "This new home lacks the {} to copy a cut-off: time={}, cutoffHeapBytes={}",
+            resource,
+            local.cutoff.time(),
+            context.store.getSpaces().estimateHeapBytes());
+      }
+      local.scarceResource = resource;
       context.scheduler.schedule(FULL_RETRY_NANOS, this::requestPages);
     }
   }

@@ -139,6 +139,7 @@ public final class ResourcePlan {
             Math.max(0, Math.min(remainingBytes, memoryBytes / 4 * 3) - tableBytes),
             // The store admits cut-offs up to three quarters of this.
             getRetainedHeapBytes() * 4 / 3,
+            heapBytes / 2,
             computeShare(
                 Math.max(heapBytes - FIXED_HEAP_BYTES, heapBytes / 3),
                 12,

@@ -115,9 +115,13 @@ public final class KeySpaces {
   /** As {@link #hasCapacity}, for the table's memory and the heap alone. */
   public boolean hasMemory(int recordBytes, boolean isRingChange) {
     double fraction = isRingChange ? 1 : MAX_MEMORY_FRACTION;
+    double heapLimitBytes =
+        isRingChange
+            ? log.getEffectiveConfig().quotas().ringChangeHeapBytes()
+            : getHeapQuotaBytes() * MAX_MEMORY_FRACTION;
     return allocator.getAllocatedBytes() + tables.getBacklog().getRecordBytes() + 2L * recordBytes
             <= memoryLimitBytes * fraction
-        && tables.estimateSpaceHeapBytes() <= getHeapQuotaBytes() * fraction;
+        && tables.estimateSpaceHeapBytes() <= heapLimitBytes;
   }
 
   /**

@@ -45,6 +45,9 @@ class ResourcePlanTest {
 
     assertThat(cutoffBytes + plan.computeWatchQuotaBytes(cutoffBytes))
         .isLessThan(dividedBytes * 2 / 3);
+    assertThat(plan.storage.quotas().ringChangeHeapBytes())
+        .isEqualTo(heapBytes / 2)
+        .isGreaterThanOrEqualTo(plan.storage.quotas().spaceHeapBytes());
   }
 
   /** A worker's direct buffers take 2.3 MiB. */

@@ -65,7 +65,7 @@ class AdmissionTest {
   @ParameterizedTest(name = "spareBytes={0}")
   @ValueSource(longs = {0, 100_000})
   void recoveryStopsAtTheSpareMemoryAndLeavesSomeForErasure(long spareBytes) {
-    harness = new StoreHarness(1, LIMITED.withQuotas(new MemoryQuotas(spareBytes, 0, 0)));
+    harness = new StoreHarness(1, LIMITED.withQuotas(new MemoryQuotas(spareBytes, 0, 0, 0)));
     fill(Purpose.COPY);
 
     assertThat(fill(Purpose.RECOVERY)).isPositive();

@@ -136,7 +136,8 @@ class KeySpacesTest {
   @Test
   void refusesGrowthBeyondTheHeapQuota() {
     var harness =
-        new StoreHarness(1, StorageConfig.TINY.withQuotas(new MemoryQuotas(0, 8 << 20, 0)));
+        new StoreHarness(
+            1, StorageConfig.TINY.withQuotas(new MemoryQuotas(0, 8 << 20, 8 << 20, 0)));
     List<Version> versions = TestRecords.createReadings(0, KEY_COUNT, 1, 30);
     harness.writeDurably(versions);
     KeySpaces spaces = harness.store.getSpaces();
@@ -149,7 +150,7 @@ class KeySpacesTest {
     assertThat(spaces.computeMaxCopyCount()).isEqualTo(10);
     assertThat(spaceCount).isEqualTo(13);
     assertThat(spaces.hasMemory(1, true)).as("a ring change's copy fits").isTrue();
-    harness.config = StorageConfig.TINY.withQuotas(new MemoryQuotas(0, 0, 0));
+    harness.config = StorageConfig.TINY.withQuotas(new MemoryQuotas(0, 0, 0, 0));
     harness.crashAndReopen();
     assertThat(harness.store.getSpaces().getSpaceIds()).hasSize(spaceCount);
   }

@@ -25,7 +25,11 @@ class MemoryQuotaTest extends RawRecordFixture {
     smallNode = getNode(0);
     smallNode.setStorageConfig(
         StorageConfig.TINY.withQuotas(
-            new MemoryQuotas(0, MemoryQuotas.MAX.spaceHeapBytes(), WAITING_BYTES)));
+            new MemoryQuotas(
+                0,
+                MemoryQuotas.MAX.spaceHeapBytes(),
+                MemoryQuotas.MAX.ringChangeHeapBytes(),
+                WAITING_BYTES)));
     smallNode.restartWithMemoryLimit(LIMIT_BYTES);
     cluster.waitUntilStable();
     for (int index = 0; index < 100; index++) {
