@@ -42,15 +42,20 @@ final class InboundProbe {
     return passedCount;
   }
 
-  void startTest(double copiesPerNano) {
+  /**
+   * The size of a copy is the mean of the {@code receivedCount} latest ones, which have {@code
+   * receivedBytes}. Only without any is it the mean of the stored records.
+   */
+  void startTest(double copiesPerNano, long receivedCount, long receivedBytes) {
     List<Link> peers =
         links.getCoReplicaDiskIds().stream()
             .map(links::getLink)
             .filter(Link::isEstablished)
             .toList();
-    long recordCount = context.store.getRecordCount();
+    long recordCount = receivedCount > 0 ? receivedCount : context.store.getRecordCount();
+    long recordBytes = receivedCount > 0 ? receivedBytes : context.store.getRecordBytes();
     if (!peers.isEmpty() && recordCount > 0 && copiesPerNano > 0) {
-      double bytesPerNano = copiesPerNano * context.store.getRecordBytes() / recordCount;
+      double bytesPerNano = copiesPerNano * recordBytes / recordCount;
       requestPadding(
           peers.get(Math.floorMod(testCount++ - passedCount, peers.size())),
           bytesPerNano,

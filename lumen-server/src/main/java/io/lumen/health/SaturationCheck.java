@@ -26,6 +26,7 @@ final class SaturationCheck {
   private long lastTickNanos;
   private long periodStartNanos;
   private long periodStartCopyCount;
+  private long periodStartCopyBytes;
   private long periodStartPassedCount;
   private boolean hasProbedInPeriod;
   private long spareCapacityEndNanos;
@@ -61,7 +62,8 @@ final class SaturationCheck {
     } else if (elapsedNanos >= SlownessDetector.WINDOW_NANOS && !hasProbedInPeriod) {
       hasProbedInPeriod = true;
       long copyCount = context.statistics.replicaWriteCount - periodStartCopyCount;
-      probe.startTest((double) copyCount / (double) elapsedNanos);
+      long copyBytes = context.statistics.replicaWriteBytes - periodStartCopyBytes;
+      probe.startTest((double) copyCount / (double) elapsedNanos, copyCount, copyBytes);
     }
     context.copyCounts.setHasSpareCapacity(nowNanos - spareCapacityEndNanos < 0);
   }
@@ -69,6 +71,7 @@ final class SaturationCheck {
   private void startPeriod(long nowNanos) {
     periodStartNanos = nowNanos;
     periodStartCopyCount = context.statistics.replicaWriteCount;
+    periodStartCopyBytes = context.statistics.replicaWriteBytes;
     periodStartPassedCount = probe.getPassedCount();
     hasProbedInPeriod = false;
   }

@@ -25,7 +25,7 @@ final class SlownessCheck {
   private final InboundProbe probe;
   private final SaturationCheck saturationCheck;
   private volatile Tick latestTick =
-      new Tick(false, false, new DelayEvidence.Sample(0, 0, 0, false), 0, 0, 0);
+      new Tick(false, false, new DelayEvidence.Sample(0, 0, 0, false), 0, 0, 0, 0);
   private Tick windowStartTick = latestTick;
   private long recordedProbeCount;
 
@@ -42,6 +42,7 @@ final class SlownessCheck {
       DelayEvidence.Sample delays,
       long droppedCount,
       long receivedCount,
+      long receivedBytes,
       long passedProbeCount) {}
 
   SlownessCheck(
@@ -81,6 +82,7 @@ final class SlownessCheck {
             delays,
             context.statistics.missedCopyCount,
             context.statistics.replicaWriteCount,
+            context.statistics.replicaWriteBytes,
             probe.getPassedCount());
   }
 
@@ -121,7 +123,10 @@ final class SlownessCheck {
       detector.recordWindow(window, hasReportedDrops(windowStartTick, tick), nowNanos);
       double copiesPerNano = detector.getRateToProbe();
       if (copiesPerNano > 0) {
-        context.scheduler.execute(() -> probe.startTest(copiesPerNano));
+        long receivedCount = tick.receivedCount() - windowStartTick.receivedCount();
+        long receivedBytes = tick.receivedBytes() - windowStartTick.receivedBytes();
+        context.scheduler.execute(
+            () -> probe.startTest(copiesPerNano, receivedCount, receivedBytes));
       }
     }
     windowStartTick = tick;

@@ -35,6 +35,9 @@ public final class NodeStatistics implements RequestMetrics {
   /** Records that this node received as a home. */
   public long replicaWriteCount;
 
+  /** The encoded size of the records in {@link #replicaWriteCount}. */
+  public long replicaWriteBytes;
+
   /** Records that coordinators have reported as not sent to this home, or not stored by it. */
   public long missedCopyCount;
 

@@ -78,6 +78,7 @@ public final class ReplicaWriter {
   record Summary(
       int partition,
       int recordCount,
+      int byteCount,
       int lateCount,
       ByteBuffer exceptions,
       List<FrameAudit.KeyChange> raisedRecords,
@@ -248,6 +249,7 @@ public final class ReplicaWriter {
     return new Summary(
         records.getPartition(0),
         records.getCount(),
+        records.getByteCount(),
         records.hasTrailer() && isClientWrite(type) ? countLateWrites(records, recordResults) : 0,
         mayHaveExceptions ? encodeExceptions(type, records, recordResults) : Frame.EMPTY_BODY,
         mayHaveExceptions ? listRaisedRecords(records, recordResults) : List.of(),
@@ -269,6 +271,7 @@ public final class ReplicaWriter {
   /** Records an applied write, and answers it after its commit. */
   void acknowledgeWrite(Call call, Acknowledgements acknowledgements, Summary summary) {
     context.statistics.replicaWriteCount += summary.recordCount();
+    context.statistics.replicaWriteBytes += summary.byteCount();
     call.caller().getAudit().observeRaisedGenerations(summary.raisedRecords());
     context.statistics.lateCutoffWriteCount += summary.lateCount();
     ReplicaSet set = context.currentRing.getReplicaSet(summary.partition());

@@ -1,16 +1,21 @@
 package io.lumen.simulation.health;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lumen.client.RecordList;
+import io.lumen.protocol.Outcome;
 import io.lumen.simulation.Bandwidth;
 import io.lumen.simulation.Simulation;
 import io.lumen.simulation.cluster.Gateway;
+import io.lumen.simulation.cluster.Meters;
 import io.lumen.simulation.cluster.SimulatedNode;
 import io.lumen.simulation.health.MonitoredCluster.Senders;
 import io.lumen.simulation.load.LoadKeys;
 import io.lumen.simulation.load.Resource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +40,27 @@ class FalseVerdictTest {
     startCongestedSender();
 
     assertNoNodeIsSlowFor(90);
+  }
+
+  /** The link carries four times the written bytes, and the stored mean is 20 times as large. */
+  @Test
+  void congestedPathMakesNoNodeSlowThatStoresLargeValues() {
+    startCluster(1, 0, Senders.NODES);
+    Gateway writer = monitored.nodes.get(1).getGateway();
+    for (int index = 0; index < 100; index++) {
+      var records =
+          new RecordList()
+              .add((Meters.UNTRACKED_KEY_PREFIX + index).getBytes(UTF_8), 1, new byte[32_000]);
+      var outcomes = new CompletableFuture<CompletableFuture<Outcome[]>>();
+      writer.thread().execute(() -> outcomes.complete(writer.router().write(records)));
+      Outcome[] results = monitored.cluster.join(outcomes.thenCompose(it -> it));
+      assertThat(results).containsOnly(Outcome.SAVED);
+    }
+    monitored.scenario.limitCapacity(subject, Resource.LINK, 4 * WRITES_PER_SECOND);
+
+    startCongestedSender();
+
+    assertNoNodeIsSlowFor(60);
   }
 
   @Test
