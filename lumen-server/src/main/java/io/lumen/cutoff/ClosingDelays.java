@@ -33,6 +33,7 @@ final class ClosingDelays {
   private Map<Long, Long> remainingMillisByTime = Map.of();
   private long sampleNanos;
   private long sampleUnixMillis;
+  private long medianLeadSeconds;
 
   ClosingDelays(NodeContext context) {
     this.context = context;
@@ -64,6 +65,15 @@ final class ClosingDelays {
         addDelay(ring, isServing ? -elapsedMillis : elapsedMillis);
       }
     }
+  }
+
+  /** A forward step of the median clock counts as an outage, like one of this node's clock. */
+  void recordMedianClock(Ring ring, long medianClock) {
+    long leadSeconds = Math.max(0, medianClock - context.scheduler.getUnixMillis() / 1000);
+    if (leadSeconds - medianLeadSeconds > CutoffRequests.MAX_CLOCK_SKEW_SECONDS) {
+      addDelay(ring, SECONDS.toMillis(leadSeconds - medianLeadSeconds));
+    }
+    medianLeadSeconds = leadSeconds;
   }
 
   private void addDelay(Ring ring, long millis) {

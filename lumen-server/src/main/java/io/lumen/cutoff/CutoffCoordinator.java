@@ -60,13 +60,22 @@ public final class CutoffCoordinator {
     }
     ReportPoller reports = getPoller(ring);
     reports.pollPassively();
+    if (!reports.isCollecting() && reports.getMedianClock() != 0) {
+      delays.recordMedianClock(ring, reports.getMedianClock());
+    }
     // It only selects the steps to check with fresh reports, so a slow clock must not skip one.
     long now = Math.max(context.scheduler.getUnixMillis() / 1000, reports.getMedianClock());
     // The first three steps may each list a cut-off, but an epoch identifies only one.
     CutoffList next = requests.planList(reports);
     CutoffSchedule schedule = list.schedule();
     if (schedule != null && schedule.hasKnownZone() && next.equals(list)) {
-      next = new SchedulePlanner(reports, schedule).planList(now);
+      var planner = new SchedulePlanner(reports, schedule);
+      next = planner.planList(now);
+      if (next.equals(list)) {
+        next =
+            planner.planEarlyDrop(
+                list.cutoffs().stream().anyMatch(it -> isClosingDue(reports, it, list, now)));
+      }
     }
     if (next.equals(list)) {
       next = planRetry(reports, now);
@@ -152,9 +161,20 @@ public final class CutoffCoordinator {
     return cutoff.storedState() == Cutoff.State.CLOSING
         || (cutoff.storedState() == Cutoff.State.OPEN
             && now > cutoff.time()
-            && ((now >= cutoff.closeTime() && delays.hasElapsed(cutoff))
+            && ((now >= cutoff.closeTime()
+                    && (delays.hasElapsed(cutoff) || lacksCapacityToPostpone(reports, list, now)))
                 || requests.isCloseRequested(cutoff.time()))
             && mayBeginClosing(reports, list, now));
+  }
+
+  /** Returns whether excess open cut-offs could not close even without the closed daily ones. */
+  private static boolean lacksCapacityToPostpone(ReportPoller reports, CutoffList list, long now) {
+    long closedCount =
+        list.cutoffs().stream()
+            .filter(it -> it.isDaily() && it.storedState() == Cutoff.State.CLOSED)
+            .count();
+    return PeakDemand.countExcessCutoffs(list, now) > 0
+        && reports.lacksCapacity(PeakDemand.countPendingCopies(list, now, 1) - closedCount);
   }
 
   /**
@@ -164,7 +184,9 @@ public final class CutoffCoordinator {
   private static boolean mayBeginClosing(ReportPoller reports, CutoffList list, long now) {
     List<Cutoff> closing =
         list.cutoffs().stream().filter(it -> it.storedState() == Cutoff.State.CLOSING).toList();
-    long copyCount = PeakDemand.countPendingCopies(list, now, closing.size() + 1);
+    // The reports do not count the result of a cut-off that this plan closes.
+    long copyCount =
+        PeakDemand.countPendingCopies(reports.getRing().getCutoffs(), now, closing.size() + 1);
     return closing.stream().allMatch(it -> now - it.closeTime() >= SchedulePlanner.OVERDUE_SECONDS)
         && (closing.isEmpty()
             || (reports.hasQuorums(_ -> true) && !reports.lacksCapacity(copyCount)));

@@ -8,6 +8,7 @@ import io.lumen.ring.CutoffList;
 import io.lumen.ring.CutoffSchedule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The one formula for the capacity that cut-offs need, in copies of a node's live records. A
@@ -63,11 +64,25 @@ record PeakDemand(long peakCopyCount, long retainedCopyCount) {
 
   /** Returns the copies that unclosed cut-offs take soon, if {@code closingCount} close at once. */
   static long countPendingCopies(CutoffList list, long now, long closingCount) {
-    long openCount =
-        list.cutoffs().stream()
-            .filter(it -> it.isUnclosed() && it.time() <= now + CLOSING_ALLOWANCE_SECONDS)
-            .count();
+    long openCount = findPendingCutoffs(list, now).count();
     return openCount + Math.min(openCount, closingCount);
+  }
+
+  /** Returns how many more daily cut-offs are soon open than the schedule was admitted for. */
+  static long countExcessCutoffs(CutoffList list, long now) {
+    CutoffSchedule schedule = list.schedule();
+    if (schedule == null) {
+      return 0;
+    }
+    long openCount = findPendingCutoffs(list, now).filter(Cutoff::isDaily).count();
+    long admittedCount =
+        1 + (schedule.closeAfterSeconds() + CLOSING_ALLOWANCE_SECONDS) / DAY_SECONDS;
+    return Math.max(0, openCount - admittedCount);
+  }
+
+  private static Stream<Cutoff> findPendingCutoffs(CutoffList list, long now) {
+    return list.cutoffs().stream()
+        .filter(it -> it.isUnclosed() && it.time() <= now + CLOSING_ALLOWANCE_SECONDS);
   }
 
   private static long countMaxOverlap(List<OpenInterval> intervals) {

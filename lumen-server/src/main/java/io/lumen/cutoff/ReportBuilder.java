@@ -100,7 +100,17 @@ final class ReportBuilder {
       return false;
     }
     var demand = PeakDemand.compute(ring.getCutoffs(), context.scheduler.getUnixMillis() / 1000);
-    return !measureCapacity().describeShortage(demand.computeAddedCopyCount(1)).isEmpty();
+    return cutoffs.getAll().stream().anyMatch(this::lacksCapacityForResult)
+        || !measureCapacity().describeShortage(demand.computeAddedCopyCount(1)).isEmpty();
+  }
+
+  /** {@link PeakDemand} counts a closed cut-off as stored, even if this home has only a part. */
+  private boolean lacksCapacityForResult(LocalCutoff local) {
+    return local.cutoff.storedState() == Cutoff.State.CLOSED
+        && !local.scarceResource.isEmpty()
+        && context.currentRing.getOwnSets().stream()
+            .map(set -> PartitionSets.fromRanges(set.ranges()))
+            .anyMatch(it -> !PartitionSets.subtract(it, local.resultPartitions).isEmpty());
   }
 
   /** A daily result counts at least as the live records, like the one that will replace it. */

@@ -97,7 +97,7 @@ final class ReportPoller {
     return isActive && isCollecting();
   }
 
-  private boolean isCollecting() {
+  boolean isCollecting() {
     return context.scheduler.getNanos() - activeSinceNanos <= REPLY_WAIT_NANOS
         && polls.values().stream().anyMatch(poll -> poll.report == null && !poll.isUnreachable);
   }

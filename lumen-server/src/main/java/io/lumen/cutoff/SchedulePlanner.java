@@ -45,6 +45,24 @@ final class SchedulePlanner {
     return dropOldCutoffs(next);
   }
 
+  /**
+   * Drops the oldest closed cut-off early, if an outage has left more open ones than were admitted,
+   * and they need its space. Their closings would displace it anyway.
+   *
+   * @param isClosingDue whether a result needs space now, beside the open spaces
+   */
+  CutoffList planEarlyDrop(boolean isClosingDue) {
+    long now = reports.getMedianClock();
+    long excessCount = PeakDemand.countExcessCutoffs(list, now);
+    Predicate<Cutoff> isClosed = it -> it.storedState() == Cutoff.State.CLOSED;
+    int closedCount = findPastCutoffs(list, isClosed).size();
+    return excessCount > 0
+            && closedCount > Math.max(0, schedule.keepCount() - excessCount)
+            && reports.lacksCapacity(PeakDemand.countPendingCopies(list, now, isClosingDue ? 1 : 0))
+        ? dropOldest(list, isClosed, closedCount - 1)
+        : list;
+  }
+
   private boolean isListingDue(long now) {
     return now != 0 && findNextTime(now) - now <= LEAD_SECONDS;
   }
@@ -120,8 +138,11 @@ final class SchedulePlanner {
   private int countRetained(CutoffList current, Predicate<Cutoff> isClosed) {
     long now = reports.getMedianClock();
     List<Cutoff> closed = findPastCutoffs(current, isClosed);
+    // A closed successor also shows that a recent closing was late, if the delay has changed since.
     if (closed.stream()
-        .noneMatch(it -> wasOverdue(it) && Math.abs(now - it.closeTime()) < OVERDUE_SECONDS)) {
+        .filter(it -> it.closeTime() - it.time() >= OVERDUE_SECONDS)
+        .filter(it -> wasOverdue(it) || !it.equals(closed.getLast()))
+        .noneMatch(it -> Math.abs(now - it.closeTime()) < OVERDUE_SECONDS)) {
       return schedule.keepCount();
     }
     long closingCount =

@@ -102,6 +102,24 @@ class CutoffCapacityTest {
     assertThat(script.requestSchedule(0, 2)).contains("lacks the memory");
   }
 
+  @Test
+  void homeReportsThatItLacksTheCapacityToCopyAClosedCutoff() {
+    script.time += HOUR_SECONDS;
+    overwriteKeys();
+    script.createCutoff();
+    script.setMemoryLimit(List.of(script.c), script.computeMemoryLimit(1.7));
+    script.advanceWallClock(1);
+    script.closeCutoff();
+    script.runFor(15_000);
+    assertThat(script.c.getNode().getCutoffs().lacksRecords()).isTrue();
+
+    assertThat(script.c.getContext().statistics.lacksCutoffCapacity.getAsBoolean()).isTrue();
+
+    limitMemory(4);
+    script.runFor(15_000);
+    assertThat(script.c.getContext().statistics.lacksCutoffCapacity.getAsBoolean()).isFalse();
+  }
+
   /** The table has outgrown the schedule, but few keys change, so the cut-off still fits. */
   @Test
   void takesADailyCutoffThatFitsAlthoughTheEstimateDoesNot() {

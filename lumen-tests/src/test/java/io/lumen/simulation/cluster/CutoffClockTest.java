@@ -87,6 +87,23 @@ class CutoffClockTest {
   }
 
   @Test
+  void proposerWithTheRightClockPostponesTheClosingAfterAStepOfTheMedian() {
+    script.time += 1800;
+    assertThat(script.requestSchedule(60, 1)).isEmpty();
+    script.runFor(70_000);
+    for (int step = 0; step < 2; step++) {
+      List.of(script.b, script.c).forEach(it -> it.setClockOffsetMillis(DAYS.toMillis(1)));
+      script.runFor(25_000);
+      List.of(script.b, script.c).forEach(it -> it.setClockOffsetMillis(0));
+      script.runFor(70_000);
+    }
+
+    assertThat(script.cluster.getRings().getRingsFrom(1))
+        .flatMap(ring -> ring.getCutoffs().cutoffs())
+        .noneMatch(Cutoff::hasResult);
+  }
+
+  @Test
   void clocksThatAreAheadDisplaceNoKeptCutoff() {
     script.time += 1800;
     assertThat(script.requestSchedule(0, 1)).isEmpty();
@@ -99,6 +116,22 @@ class CutoffClockTest {
     script.runFor(15_000);
 
     assertThat(script.scan("*")).isEqualTo(expected);
+  }
+
+  /** Expected to fail: passes while this known issue exists. The previous test is the control. */
+  @Test
+  void clocksThatAreBrieflyAheadDisplaceAKeptCutoffWithTheLeastMemory() {
+    script.time += 1800;
+    script.writeKeys(500, 1, "%1000d".formatted(1));
+    script.setMemoryLimit(script.cluster.getNodes(), script.computeMemoryLimit(4.5));
+    assertThat(script.requestSchedule(3600, 1)).isEmpty();
+    script.runFor(5000);
+    script.advanceWallClock(1);
+    script.closeCutoff();
+    script.cluster.getNodes().forEach(it -> it.setClockOffsetMillis(DAYS.toMillis(4)));
+    script.runFor(30_000);
+
+    assertThat(script.hasState(Cutoff.State.CLOSED)).isFalse();
   }
 
   @Test
@@ -173,12 +206,13 @@ class CutoffClockTest {
     script.runUntil(() -> script.hasState(Cutoff.State.OPEN));
   }
 
-  @Test
-  void takesTheDailyCutoffAlthoughAllProposersHaveSlowClocks() {
+  @ParameterizedTest(name = "closeAfterSeconds={0}")
+  @ValueSource(ints = {0, 10})
+  void takesTheDailyCutoffAlthoughAllProposersHaveSlowClocks(int closeAfterSeconds) {
     IntStream.range(0, 4).forEach(index -> script.cluster.addNode("rack-" + index % 3).start());
     script.cluster.waitUntilStable();
     script.time = script.getNow() + 1800;
-    assertThat(script.requestSchedule(0, 1)).isEmpty();
+    assertThat(script.requestSchedule(closeAfterSeconds, 1)).isEmpty();
     Map<String, String> expected = script.writeKeys(100, 1, "before");
     List.of(script.a, script.b, script.c)
         .forEach(it -> it.setClockOffsetMillis(-CLOCK_OFFSET_MILLIS));

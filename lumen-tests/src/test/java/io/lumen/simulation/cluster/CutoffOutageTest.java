@@ -155,6 +155,69 @@ class CutoffOutageTest {
     }
   }
 
+  /** Closes {@code keepCount} cut-offs with about the least memory, and ends an outage. */
+  private void runOutageAfterKeptCutoffs(int keepCount, int outageDayCount) {
+    script.time += HOURS.toSeconds(1);
+    writeKeys(1);
+    limitMemory(keepCount + 3.5);
+    assertThat(script.requestSchedule(CLOSE_AFTER_SECONDS, keepCount)).isEmpty();
+    for (int day = 0; day < keepCount; day++) {
+      script.runFor(5000);
+      script.advanceWallClock(CLOSE_AFTER_SECONDS);
+      script.closeCutoff();
+      script.advanceWallClock(HOURS.toSeconds(13));
+      script.time += DAY_SECONDS;
+    }
+    script.runFor(15_000);
+    cluster.getNodes().forEach(SimulatedNode::powerOff);
+    script.advanceWallClock((outageDayCount - 1) * DAY_SECONDS + HOURS.toSeconds(2));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    script.runFor(15_000);
+  }
+
+  @ParameterizedTest(name = "keepCount={0}, outageDayCount={1}")
+  @CsvSource({"1, 2", "2, 2", "2, 3"})
+  void postponedCutoffsTakeTheMemoryOfThoseThatTheyDisplace(int keepCount, int outageDayCount) {
+    runOutageAfterKeptCutoffs(keepCount, outageDayCount);
+
+    assertThat(findDays(Cutoff.State.CLOSED, script.time)).allMatch(day -> day < 0);
+    writeKeys(2);
+    script.runFor(90_000);
+
+    for (int day = 0; day < outageDayCount; day++) {
+      assertThat(script.hasState(Cutoff.State.CLOSED)).as("day=%d", day).isTrue();
+      assertThat(script.scan("*")).hasSize(500).containsValue("%1000d".formatted(1));
+      script.time += DAY_SECONDS;
+    }
+  }
+
+  /** Expected to fail: passes while this known issue exists. The previous test is the control. */
+  @Test
+  void oldestCutoffIsDroppedIfThePostponedOnesExceedTheMemory() {
+    runOutageAfterKeptCutoffs(1, 3);
+    writeKeys(2);
+    script.runFor(90_000);
+
+    assertThat(cluster.getRings().getRingsFrom(1))
+        .flatMap(ring -> ring.getCutoffs().cutoffs())
+        .noneMatch(it -> it.storedState() == Cutoff.State.FAILED);
+    assertThat(findDays(Cutoff.State.CLOSED, script.time)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void raisingTheClosingDelayDropsNoCutoffThatHasJustClosed() {
+    script.time += HOURS.toSeconds(1);
+    assertThat(script.requestSchedule(0, 1)).isEmpty();
+    script.runFor(5000);
+    script.advanceWallClock(DAY_SECONDS + HOURS.toSeconds(2));
+    script.runFor(30_000);
+
+    assertThat(script.requestSchedule(HOURS.toSeconds(18), 1)).isEmpty();
+    script.runFor(15_000);
+
+    assertThat(findDays(Cutoff.State.CLOSED, script.time)).containsExactly(0L, 1L);
+  }
+
   /** A restarts after the first cut-off's time, and C stops for 4 days before A has refreshed. */
   private Map<String, String> runDaysWithABlockedClosing(double copyCount) {
     script.time += HOURS.toSeconds(1);
