@@ -280,6 +280,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Closed cut-offs can take the memory of new keys](bugs/cutoffs/closed-cutoffs-take-memory-of-new-keys.md): open
 - [A closing waited for a home without naming it](bugs/cutoffs/closing-names-no-awaited-home.md): fixed
 - [The closing trusted a restarted home before it had the others' answers](bugs/cutoffs/closing-trusted-a-restarted-home.md): fixed
+- [A home without memory for a closed cut-off blocked `check-stop`, and nothing named the cause](bugs/cutoffs/copy-without-memory-names-no-cause.md): fixed
 - [A home whose clock was ahead at a listing abstained for good, so one lost disk failed the cut-off](bugs/cutoffs/corrected-clock-keeps-abstention.md): fixed
 - [The daily schedule dropped a cut-off that `cutoff create` had confirmed](bugs/cutoffs/created-cutoff-is-rotated-away.md): fixed
 - [With a round trip of 60 ms, a cut-off made a restart 13 times and a disk replacement 9 times as long](bugs/cutoffs/cutoff-copies-ignore-round-trip.md): fixed
@@ -291,6 +292,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [An imported reading from after a cut-off's time entered that cut-off](bugs/cutoffs/import-bills-later-reading.md): fixed
 - [An import skipped the column `time`, so late readings missed the cut-off](bugs/cutoffs/import-skips-time-column.md): fixed
 - [Late readings imported with `--time-format` missed the open cut-off](bugs/cutoffs/imported-backfill-missed-the-cutoff.md): fixed
+- [After an indirect pull, a rolled-back home closes a cut-off without saved readings](bugs/cutoffs/indirect-pull-omits-cutoff-readings.md): fixed
 - [A write was acknowledged as `SUPERSEDED`, but no quorum had taken it for the cut-off](bugs/cutoffs/inferred-outcome-missed-the-cutoff.md): fixed
 - [`export --keys` matched no key of some saved spreadsheets](bugs/cutoffs/key-files-from-spreadsheets.md): fixed
 - [The Java client did not split a large read of a cut-off](bugs/cutoffs/large-read-was-not-split.md): fixed
@@ -299,6 +301,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [A late value could replace the saved one in a cut-off after a crash](bugs/cutoffs/late-value-survived-a-crash.md): fixed
 - [An accepted schedule with a long closing delay failed the next day's cut-off](bugs/cutoffs/long-closing-delay-fails-next-cutoff.md): fixed
 - [A cut-off kept the losing value of a version](bugs/cutoffs/losing-value-entered-the-cutoff.md): fixed
+- [A clock step on most nodes closed a future cut-off within seconds](bugs/cutoffs/majority-clock-step-closes-at-once.md): fixed
 - [One meter with two values failed a cut-off, or was billed the rejected value](bugs/cutoffs/one-conflict-fails-cutoff.md): fixed
 - [A cut-off billed a value that got `CONFLICT`, once the only rejecting home was gone](bugs/cutoffs/one-rejection-lets-a-cutoff-bill-the-loser.md): fixed
 - [One node that was short of memory failed the daily cut-off](bugs/cutoffs/one-short-home-failed-the-daily-cutoff.md): fixed
@@ -306,7 +309,9 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [An outage across the close time closed the cut-off before writers had delivered their backlog](bugs/cutoffs/outage-closes-cutoff-before-backlog.md): fixed
 - [The export of a partial cut-off replaced a complete file](bugs/cutoffs/partial-export-replaces-complete-file.md): fixed
 - [After a pause of a saturated node, a cut-off had readings from after its time](bugs/cutoffs/paused-phase-backdates-readings.md): fixed
+- [After an outage across two daily cut-offs, the postponed closing failed for memory](bugs/cutoffs/postponed-closings-exceed-memory.md): fixed
 - [A rack without TCP made the cluster lose its daily cut-off](bugs/cutoffs/rack-without-tcp-loses-cutoff.md): fixed
+- [Raising `--close-after` after an outage dropped the overdue cut-offs at once](bugs/cutoffs/raised-close-after-drops-overdue.md): fixed
 - [One damaged byte on each home erased every closed cut-off](bugs/cutoffs/recover-discards-closed-cutoffs.md): fixed
 - [`recover` ignored the closed cut-offs of three kinds of directory](bugs/cutoffs/recover-omits-returning-results.md): open
 - [A node that refreshes an open cut-off reports that it does not vote](bugs/cutoffs/refreshing-node-reports-no-vote.md): fixed
@@ -326,6 +331,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [`--time-format` billed an older reading of a meter that was swapped after the cut-off's time](bugs/cutoffs/time-format-bills-older-reading-after-swap.md): fixed
 - [A recovery, or two full homes, failed every partition of a cut-off](bugs/cutoffs/two-homes-failed-every-partition.md): fixed
 - [Two slow clocks among 12 nodes lost the daily cut-off](bugs/cutoffs/two-slow-proposers-lose-cutoff.md): fixed
+- [After an upgrade, kept cut-offs above the heap quota block every disk replacement](bugs/cutoffs/upgraded-cutoffs-block-disk-replacement.md): fixed
 - [No tool showed that a home lacked a closed cut-off](bugs/cutoffs/verify-ignores-closed-cutoff.md): open
 
 ## bugs/disk
@@ -359,6 +365,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Delayed probes of a coordinator hide a home's slow link](bugs/failure-detection/delayed-probes-hide-slow-home.md): fixed
 - [Two groups stayed `DOWN` to each other after a partition](bugs/failure-detection/gossip-split-never-heals.md): fixed
 - [Time without writes counted toward `SLOW`](bugs/failure-detection/idle-time-makes-node-slow.md): fixed
+- [One sender's congested path evicts a healthy home that also stores large values](bugs/failure-detection/large-stored-values-cause-slow-verdict.md): fixed
 - [A home that kept pausing for under 30 s stayed a home](bugs/failure-detection/long-pauses-hide-absent-home.md): fixed
 - [An MTU black hole can take longer than 14 s to detect](bugs/failure-detection/mtu-black-hole-found-late.md): fixed
 - [A node that reaches only its own rack is never evicted](bugs/failure-detection/node-cut-off-from-other-racks-stays.md): fixed

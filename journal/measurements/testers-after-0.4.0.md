@@ -81,12 +81,13 @@ Each is a model, and worked for 20 to 50 minutes on four CPUs of a machine with 
 | Verdicts, restarts | The first fixes of these | 4, of which 2 new | 814,000 writes and 20.8 M reads through 26 network faults; 6 evictions beside faulty receivers |
 | Data path, connectors | The same | 3, in the new code | 3.4 M events; 97,000 repeated reads; 1,072 viewers |
 | Memory, disks | The same | 1, new | 85 scrubs beside recycling, bad sectors and power cuts; upgrades of full clusters |
-| Cut-offs | With the fix of outages | 4, in the new code | |
+| Cut-offs | With the fix of outages | 4, in the new code | 7 outages; 3 overdue closings beside a replacement; a forced recovery; an upgrade |
 
 The fixes of the last four rows' finds have had no tester.
 
 **Leads that nobody has reproduced:**
 - A rolled-back node that votes through an indirect pull, and restarts again after enough commits, may never be exposed by its witness. **That could give stale reads.**
+- A clock step does not clear `mergedPartitions`, so a resumed memory snapshot may skip the refresh of its open answers.
 - `EvictionPolicy` adds its observer's own pause to the sums, so only the speed of gossip prevents a wrong eviction.
 - `Link.getMinRoundTripNanos` is 0 on a connection that the other end opened. `SendWindow` and `InboundProbe` use it.
 - With a small heap, a mirror's pages that wait for an unavailable replica set keep their memory, and may stall the other ranges. Beside a full target, its load grows with the time since the first refusal.
