@@ -390,6 +390,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [The feed counted the list of a rolled-back run](bugs/feed/list-of-rolled-back-run.md): fixed
 - [After a short stop, a mirror on a limited link never catches up](bugs/feed/mirror-collapses-on-limited-link.md): fixed
 - [Two faults in the mirror's handling of refused keys](bugs/feed/mirror-loses-refused-keys-at-recovery.md): fixed
+- [`MirrorRecoveryIT` raced with the first round of `watch`](bugs/feed/recovery-test-raced-with-first-round.md): fixed
 - [After a retried write, silent counts varied, and meters returned without a reading](bugs/feed/retried-write-makes-silence-flap.md): fixed
 - [Two sites keep different values of one version](bugs/feed/two-sites-keep-two-values.md): open
 - [`watch` and `mirror` exhaust a small heap on large values](bugs/feed/watch-exhausts-heap.md): fixed
@@ -671,6 +672,7 @@ time; its status says whether it still holds. `scripts/index-journal` generates 
 - [Contradictions in the manual of 0.4.0](bugs/reviews/contradictions-of-0.4.0.md): fixed
 - [Contradictions in the manual of 0.2.0](bugs/reviews/contradictions.md): current
 - [Design review](bugs/reviews/design-review.md): current
+- [Three of 2,000 new seeds fail at 02d20bda](bugs/reviews/failing-seeds-at-02d20bda.md): open
 - [Testers' leads on the gateways, the Java client and the sink](bugs/reviews/leads-clients.md): current
 - [Leads of the core and history testers](bugs/reviews/leads-core.md): current
 - [Leads on the operator's tools, backups and standards](bugs/reviews/leads-operator.md): current

@@ -76,6 +76,14 @@ class MirrorRecoveryIT extends TwoSites {
     try (var watch =
         new GuideCommand(directory, "clients/dashboards.md", "lumen watch --match", replacements)) {
       watch.waitForOutput("{\"key\"");
+      // A range that has read no page has no version that a recovery could lower.
+      await()
+          .atMost(Duration.ofSeconds(120))
+          .until(
+              () ->
+                  FeedProgress.readFile(directory.resolve("f017.cursor"))
+                      .filter(progress -> progress.findCoveredMillis() > 0)
+                      .isPresent());
       north.killNodes("node-0", "node-1");
       north.eraseNode("node-0");
       north.eraseNode("node-1");
