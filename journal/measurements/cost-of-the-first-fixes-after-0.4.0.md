@@ -19,6 +19,17 @@ repair took 7% of the nodes in a profile of this load with 8-byte values.
 An earlier, shorter attempt on a contended host decided nothing: 472 and 648 against 488, 465 and 516, and its first run timed out. That run was the first to touch the new VM's memory.
 This time 100 GiB of tmpfs were filled and freed beforehand, and every run took 202 s. That fits the cause, but does not prove it.
 
+## The same run after the speed changes and the later fixes
+
+The command and the machine's kind are the same. Steal was at most 0.25 s in each run, and no request failed. A few fixes of cut-offs and verdicts came after this commit.
+
+| Build | Thousands of writes per server CPU-second | Write p50; p99, ms | Paused node's write; read p99, ms | Resident bytes per meter | Client cores | Commit, ms |
+|---|---|---|---|---|---|---|
+| 4fc44505 | 645, 590, 609 | 8.5, 8.7, 8.6; 15.2, 15.6, 15.5 | 15.9, 16.2, 16.3; 20.0, 20.7, 20.6 | 306, 306, 306 | 1.9, 2.1, 2.0 | 1.24, 1.25, 1.11 |
+| 76046b9a | 560, 587, 597 | 8.8, 8.7, 8.6; 16.1, 16.0, 16.3 | 16.8, 17.4, 24.3; 21.3, 21.8, 29.2 | 315, 313, 315 | 2.2, 2.1, 2.0 | 1.46, 1.17, 1.19 |
+
+**The median fell by 3.6%**, and the pairs by 13.1, 0.4 and 2.0%; the ranges overlap. The p99s and the memory rose in every pair, and **one run's reads of the paused node's keys missed 25 ms**. None of that was traced.
+
 ## A daily cut-off schedule
 
 415,000 writes/s to 2 M meters, with the nodes and the client on 4 CPUs of a busy VM, before the cut-off's time. 0ec93e67 made 348, 378 and 373 thousand writes per CPU-second without a schedule, and 349, 335 and 396 with one, which resolves nothing.
